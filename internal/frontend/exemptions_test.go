@@ -267,7 +267,7 @@ func TestIssuedNamesPassTheLimitsForAnotherAccount(t *testing.T) {
 	checkProblem(t, node.postOrder(node.registerAccount(generateKey()), newOrderRequest("new.site.test")), acme.RateLimited)
 }
 
-// callCounter counts the calls to all shards by method.
+// callCounter counts the calls by method.
 type callCounter struct {
 	mutex  sync.Mutex
 	counts map[uint16]int
@@ -288,7 +288,7 @@ func (c countedCaller) Send(method uint16, request []byte, timeout time.Duration
 func TestRenewalMakesNoCallForTheLimits(t *testing.T) {
 	node, _ := startNodes(t, 3, withOrderLimits(50))
 	const siteCount = 6
-	owner, counter := node.registerAccount(generateKey()), &callCounter{counts: make(map[uint16]int)}
+	owner := node.registerAccount(generateKey())
 	requests := make([]acme.OrderRequest, siteCount)
 	for i := range requests {
 		names := []string{fmt.Sprint("site", i, ".test"), fmt.Sprint("www.site", i, ".test")}
@@ -301,25 +301,14 @@ func TestRenewalMakesNoCallForTheLimits(t *testing.T) {
 			testutil.RequireNoError(t, node.post(owner, url, map[string]acme.Status{"status": acme.StatusDeactivated}, nil))
 		}
 	}
-	node.changeSettings(func(settings *Settings) {
-		settings.Shards = nil
-		for _, shard := range node.shards {
-			settings.Shards = append(settings.Shards, countedCaller{shard, counter})
-		}
-	})
+	counter := node.countCalls()
 	for _, request := range requests {
 		node.complete(owner, node.validateOrder(owner, node.createOrder(owner, request)))
 	}
-	counter.mutex.Lock()
-	defer counter.mutex.Unlock()
-	for method, expected := range map[uint16]int{
+	counter.checkCounts(t, map[uint16]int{
 		shardapi.CreateOrder.ID(): siteCount, shardapi.RecordValidation.ID(): 2 * siteCount,
 		shardapi.ApplyEvents.ID(): 0, shardapi.CheckEvents.ID(): 0, shardapi.GetControl.ID(): 0,
-	} {
-		if counter.counts[method] != expected {
-			t.Errorf("method %d was called %d times, expected %d", method, counter.counts[method], expected)
-		}
-	}
+	})
 }
 
 func TestRenewalOfAnOrderThatWasPlacedByAccountIsNotCharged(t *testing.T) {

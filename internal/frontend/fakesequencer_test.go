@@ -37,7 +37,10 @@ func newFakeSequencer() *rpc.Mux {
 		return keys
 	})
 	answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
-		return readerapi.SerialStatus{Location: sequencerapi.Location{Found: true, Shard: request.Serial.LogNumber() - 1, Sequence: request.Serial.Index()}}
+		mutex.Lock()
+		defer mutex.Unlock()
+		location := sequencerapi.Location{Found: true, Shard: request.Serial.LogNumber() - 1, Sequence: request.Serial.Index()}
+		return readerapi.SerialStatus{Location: location, Entry: readerapi.SummarizeEntry(entries[location.Shard][location.Sequence].Entry)}
 	})
 	answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
 		mutex.Lock()

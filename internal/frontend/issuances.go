@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net/netip"
 	"time"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -15,55 +13,122 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// issuanceRecord is what the CA knows about one serial number.
+// currentStatusTimeout bounds the search for a reader that is current, after one that is not.
+const currentStatusTimeout = time.Second
+
+var errStaleStatus = fmt.Errorf("%w: the sequencer has not confirmed any reader's revocations for over %v", rpc.ErrUnavailable, readerapi.MaxViewAge)
+
+// issuanceRecord is what the CA knows about one serial number. Each part is loaded only for a request that needs it.
 type issuanceRecord struct {
-	Serial  mtc.Serial
-	Encoded []byte // of Entry
+	Serial mtc.Serial
+	// Status has the location and the summary of the entry.
+	Status *readerapi.SerialStatus
+	// Encoded and Entry are set by loadEntry.
+	Encoded []byte
 	Entry   *mtc.TBSEntry
-	Status  *readerapi.SerialStatus // with the location
 	// Issuance is set by loadIssuance, unless the shard has lost the record or deleted it.
 	Issuance *shardapi.Issuance
 	// IsUnverified means that only Issuance has the entry, and that the log may have a null entry instead.
 	IsUnverified bool
 }
 
-// fetchLoggedRecord returns the record of the certificate with serial, or nil if there is none. It takes the entry
-// from the log, which a shard's restore does not affect, and asks the shard only if the reader lacks it.
-func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
-	settings, deadline := f.settings.Load(), time.Now().Add(timeout)
-	status, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: serial}, timeout)
+// fetchStatus returns a stale status only if no reader has a current one. It does not wait for one to become current.
+func (f *Frontend) fetchStatus(serial mtc.Serial, timeout time.Duration) (*readerapi.SerialStatus, error) {
+	settings := f.settings.Load()
+	status, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: serial, AcceptsStale: true}, timeout)
+	if err != nil || !status.IsStale {
+		return status, err
+	}
+	results := make(chan *readerapi.SerialStatus, len(settings.ReaderMembers))
+	for _, reader := range settings.ReaderMembers {
+		readerapi.GetStatus.Go(reader, &readerapi.StatusRequest{Serial: serial}, min(timeout, currentStatusTimeout), func(current *readerapi.SerialStatus, _ error) {
+			results <- current
+		})
+	}
+	for range settings.ReaderMembers {
+		if current := <-results; current != nil {
+			return current, nil
+		}
+	}
+	return status, nil
+}
+
+// fetchRecord returns the record of the certificate with serial, or nil if there is none. Its status may be stale.
+func (f *Frontend) fetchRecord(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+	deadline := time.Now().Add(timeout)
+	status, err := f.fetchStatus(serial, timeout)
 	if err != nil {
 		return nil, err
 	}
 	if !status.Location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
-		location, err := sequencerapi.LocateSerial.Call(settings.Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+		location, err := sequencerapi.LocateSerial.Call(f.settings.Load().Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
 		if err != nil || !location.Found && !location.IsOriginUnknown {
 			return nil, err
 		}
 		status.Location = *location
 	}
 	record := &issuanceRecord{Serial: serial, Status: status}
-	report, err := readerapi.GetEntry.Call(settings.Readers, &readerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+	if !status.Entry.IsKnown() {
+		if exists, err := f.loadEntry(record, time.Until(deadline)); !exists {
+			return nil, err
+		}
+	}
+	return record, nil
+}
+
+// fetchLoggedRecord is fetchRecord with a current status, followed by loadEntry.
+func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+	deadline := time.Now().Add(timeout)
+	record, err := f.fetchRecord(serial, timeout)
+	if record == nil {
+		return nil, err
+	}
+	if record.Status.IsStale {
+		return nil, errStaleStatus
+	}
+	if exists, err := f.loadEntry(record, time.Until(deadline)); !exists {
+		return nil, err
+	}
+	return record, nil
+}
+
+// loadEntry reports whether record has a certificate's entry afterwards. It takes the entry from the log, which a
+// shard's restore does not affect, and asks the shard only if the reader lacks it.
+func (f *Frontend) loadEntry(record *issuanceRecord, timeout time.Duration) (exists bool, err error) {
+	if record.Entry != nil {
+		return true, nil
+	}
+	deadline := time.Now().Add(timeout)
+	report, err := readerapi.GetEntry.Call(f.settings.Load().Readers, &readerapi.SerialRequest{Serial: record.Serial}, timeout)
 	isPruned := errors.Is(err, rpc.ErrRejected)
 	switch {
 	case err != nil && !isPruned:
-		return nil, err
+		return false, err
 	case err == nil && len(report.Entry) > 0:
 		record.Encoded = report.Entry
 	default:
 		if err := f.loadIssuance(record, time.Until(deadline)); err != nil || record.Issuance == nil && isPruned {
-			return nil, err
+			return false, err
 		}
 		if record.Issuance == nil {
-			return nil, fmt.Errorf("%w: the reader does not have %s yet", rpc.ErrUnavailable, serial.Describe())
+			return false, fmt.Errorf("%w: the reader does not have %s yet", rpc.ErrUnavailable, record.Serial.Describe())
 		}
 		record.Encoded = record.Issuance.Entry
 	}
 	if bytes.Equal(record.Encoded, mtc.NullEntry()) {
-		return nil, nil
+		return false, nil
 	}
+	record.Status.Entry = readerapi.SummarizeEntry(record.Encoded)
 	record.Entry, err = mtc.ParseEntry(record.Encoded)
-	return record, err
+	return err == nil, err
+}
+
+// isLoggedEntry compares entry with all that r has of the log.
+func (r *issuanceRecord) isLoggedEntry(entry []byte) bool {
+	if r.Encoded != nil {
+		return bytes.Equal(r.Encoded, entry)
+	}
+	return !r.Status.Entry.IsKnown() || r.Status.Entry == readerapi.SummarizeEntry(entry)
 }
 
 // loadIssuance sets record.Issuance. It ignores a record for another entry than the logged one, which a restored shard may hold.
@@ -72,9 +137,9 @@ func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) e
 		return nil
 	}
 	acceptReply := func(reply *shardapi.IssuanceReply, err error) error {
-		if err == nil && reply.Issuance != nil && (record.Encoded == nil || bytes.Equal(record.Encoded, reply.Issuance.Entry)) {
+		if err == nil && reply.Issuance != nil && record.isLoggedEntry(reply.Issuance.Entry) {
 			record.Issuance = reply.Issuance
-			record.IsUnverified = reply.IsUnverified && record.Encoded == nil
+			record.IsUnverified = reply.IsUnverified && record.Encoded == nil && !record.Status.Entry.IsKnown()
 		}
 		return err
 	}
@@ -105,17 +170,4 @@ func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*iss
 		return nil, err
 	}
 	return record, f.loadIssuance(record, time.Until(deadline))
-}
-
-// listIdentifiers returns the identifiers that the certificate names.
-func (r *issuanceRecord) listIdentifiers() ([]acme.Identifier, error) {
-	names, err := r.Entry.SubjectAltNames()
-	identifiers := make([]acme.Identifier, len(names))
-	for i, name := range names {
-		identifiers[i] = acme.Identifier{Type: acme.IdentifierDNS, Value: name}
-		if _, err := netip.ParseAddr(name); err == nil {
-			identifiers[i].Type = acme.IdentifierIP
-		}
-	}
-	return identifiers, err
 }

@@ -37,11 +37,7 @@ func (f *Frontend) createOrder(e *exchange) error {
 	shard, working := settings.quota.SelectShard(shardapi.PlaceByName(identifiers[0]), settings.OrderShardCount)
 	order.ID, order.IsDiverted, order.WorkingShards = shardapi.NewOrderID(shard, createdAt), working != nil, working
 	rand.Read(order.TokenSeed[:])
-	replaced, err := f.findReplacedOrder(e, &order)
-	if err != nil {
-		return err
-	}
-	reply, err := f.storeOrderWithinLimits(e, &order, replaced)
+	reply, err := f.storeNewOrder(e, &order)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, re
 	if replaced.exemption == shardapi.ExemptionNone {
 		return f.storeOrderWithAttempts(e, order, replaced, nil)
 	}
-	attempt := f.limiter.NewReplacement(order.ID, *replaced.order)
+	attempt := f.limiter.NewReplacement(order.ID, replaced.record.Serial, replaced.getShard())
 	refusal, err := attempt.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
 	if refusal != nil {
 		replaced.exemption = shardapi.ExemptionNone
@@ -80,7 +80,7 @@ func (f *Frontend) storeOrderWithAttempts(e *exchange, order *shardapi.Order, re
 	for {
 		event, limits := f.limiter.NewOrder(order, e.account.url, order.IsDiverted && !hasAskedAll)
 		limits.Precedent, limits.Replacement, limits.ReplacementAttempts = precedent, replaced.exemption, attempts
-		reply, refusal, err := f.attemptOrder(e, event, &shardapi.CreateOrderRequest{Order: *order, Limits: limits}, replaced.order, formerShards)
+		reply, refusal, err := f.attemptOrder(e, event, &shardapi.CreateOrderRequest{Order: *order, Limits: limits}, replaced, formerShards)
 		precedent, formerShards = limits.Precedent, nil
 		switch {
 		case errors.Is(err, quota.ErrShardDown):
@@ -102,7 +102,7 @@ func (f *Frontend) storeOrderWithAttempts(e *exchange, order *shardapi.Order, re
 
 // attemptOrder returns the stored order, a refusal or an error. It refunds event unless the order may have been stored without an exemption.
 func (f *Frontend) attemptOrder(
-	e *exchange, event *quota.Event, request *shardapi.CreateOrderRequest, replaced *shardapi.OrderID, formerShards []uint16,
+	e *exchange, event *quota.Event, request *shardapi.CreateOrderRequest, replaced replacedCertificate, formerShards []uint16,
 ) (*shardapi.OrderReply, *quota.Refusal, error) {
 	limits := request.Limits
 	limits.RequiresPrecedent = len(formerShards) > 0
@@ -193,12 +193,20 @@ func (f *Frontend) findLateExemption(e *exchange, order *shardapi.Order, refusal
 	if order.Exemption >= shardapi.ExemptionRevocation {
 		return order.Exemption, nil
 	}
-	replaced, err := f.findReplacedOrder(e, order)
-	if err != nil || replaced.exemption != shardapi.ExemptionNone || !exemptsRenewals(refusal) {
+	replaced, err := f.findReplacedCertificate(e, order)
+	if replaced.predecessor != nil {
+		replaced, err = f.checkReplacedRecord(e, order, replaced.record)
+	}
+	if err != nil || replaced.exemption != shardapi.ExemptionNone {
 		return replaced.exemption, err
 	}
-	if precedent, err := f.fetchPrecedent(e, order.Identifiers); precedent == shardapi.PrecedentNone {
-		return shardapi.ExemptionNone, err
+	if exemptsRenewals(refusal) {
+		if precedent, err := f.fetchPrecedent(e, order.Identifiers); err != nil || precedent != shardapi.PrecedentNone {
+			return shardapi.ExemptionIssuedNames, err
+		}
 	}
-	return shardapi.ExemptionIssuedNames, nil
+	if replaced.record != nil && replaced.record.Status.IsStale {
+		return shardapi.ExemptionNone, errStaleStatus
+	}
+	return shardapi.ExemptionNone, nil
 }

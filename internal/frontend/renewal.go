@@ -1,8 +1,9 @@
 package frontend
 
 import (
+	"bytes"
 	"encoding/base64"
-	"math/big"
+	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -23,7 +25,7 @@ const (
 	windowsPerPeriod = 16
 )
 
-// fetchByCertificateID returns the record of the certificate that an RFC 9773 identifier names.
+// fetchByCertificateID returns the record of the certificate that an RFC 9773 identifier names. Its status may be stale.
 func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*issuanceRecord, error) {
 	keyText, serialText, _ := strings.Cut(id, ".")
 	keyID, keyError := base64.RawURLEncoding.DecodeString(keyText)
@@ -31,11 +33,13 @@ func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*issuanceRecord
 	if keyError != nil || serialError != nil || len(keyID) == 0 || len(serialBytes) == 0 || len(id) > 128 {
 		return nil, acme.NewProblem(acme.Malformed, "certificate identifier %.128q is not two base64url values joined by a period", id)
 	}
-	serial := new(big.Int).SetBytes(serialBytes)
-	if mtc.TrustAnchorID(keyID) != f.config.CA.ID() || !serial.IsUint64() {
+	serialBytes = bytes.TrimLeft(serialBytes, "\x00")
+	var serial [8]byte
+	if string(keyID) != string(f.config.CA.ID()) || len(serialBytes) > len(serial) {
 		return nil, newNotFound("certificate " + id)
 	}
-	record, err := f.fetchLoggedRecord(mtc.Serial(serial.Uint64()), e.getTimeout())
+	copy(serial[len(serial)-len(serialBytes):], serialBytes)
+	record, err := f.fetchRecord(mtc.Serial(binary.BigEndian.Uint64(serial[:])), e.getTimeout())
 	if err == nil && (record == nil || record.IsUnverified) {
 		return nil, newNotFound("certificate " + id)
 	}
@@ -48,30 +52,34 @@ func (f *Frontend) serveRenewalInfo(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if record.Status.IsStale {
+		return errStaleStatus
+	}
 	e.response.RetryAfterSeconds = minRenewalPollSeconds + rand.IntN(maxRenewalPollSeconds-minRenewalPollSeconds+1)
-	return e.writeJSON(http.StatusOK, suggestRenewal(record))
+	return e.writeJSON(http.StatusOK, suggestRenewal(record.Serial, record.Status))
 }
 
 // suggestRenewal places each certificate's window inside a period: the middle third of its
 // lifetime, or what the operator chose. Even clients that renew as soon as their window opens
 // then turn one storm of issuance into an even rate of renewals.
-func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
+func suggestRenewal(serial mtc.Serial, status *readerapi.SerialStatus) *acme.RenewalInfo {
 	var info acme.RenewalInfo
-	third := record.Entry.NotAfter.Sub(record.Entry.NotBefore) / 3
-	start, end := record.Entry.NotBefore.Add(third), record.Entry.NotAfter.Add(-third)
-	limit := sequencerapi.ComputeRenewalLimit(record.Entry.NotBefore, record.Entry.NotAfter)
-	if moved := record.Status.RenewalWindow; moved != nil && (moved.WindowStart < limit || record.Status.Revoked) {
+	notBefore, notAfter := time.Unix(status.Entry.NotBefore, 0), time.Unix(status.Entry.NotAfter, 0)
+	third := notAfter.Sub(notBefore) / 3
+	start, end := notBefore.Add(third), notAfter.Add(-third)
+	limit := sequencerapi.ComputeRenewalLimit(notBefore, notAfter)
+	if moved := status.RenewalWindow; moved != nil && (moved.WindowStart < limit || status.Revoked) {
 		start, end = time.Unix(moved.WindowStart, 0), time.Unix(min(moved.WindowEnd, limit), 0)
 		info.ExplanationURL = moved.ExplanationURL
 	}
-	if record.Status.Revoked { // A window in the past means "renew now".
-		end = time.Unix(record.Status.RevokedAt, 0).Add(-time.Hour)
+	if status.Revoked { // A window in the past means "renew now".
+		end = time.Unix(status.RevokedAt, 0).Add(-time.Hour)
 		start = end.Add(-time.Hour)
 	}
 	periodSeconds := max(end.Unix()-start.Unix(), 1)
 	widthSeconds := max(periodSeconds/windowsPerPeriod, 1)
 	// Multiples of the golden ratio spread any range of consecutive serial numbers evenly.
-	offsetSeconds, _ := bits.Mul64(uint64(record.Serial)*0x9e3779b97f4a7c15, uint64(periodSeconds-widthSeconds+1))
+	offsetSeconds, _ := bits.Mul64(uint64(serial)*0x9e3779b97f4a7c15, uint64(periodSeconds-widthSeconds+1))
 	info.SuggestedWindow.Start = time.Unix(start.Unix()+int64(offsetSeconds), 0).UTC()
 	info.SuggestedWindow.End = info.SuggestedWindow.Start.Add(time.Duration(widthSeconds) * time.Second)
 	return &info

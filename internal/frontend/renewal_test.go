@@ -5,14 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
-func newTestRecord(index uint64, notBefore time.Time, status readerapi.SerialStatus) *issuanceRecord {
-	entry := &mtc.TBSEntry{NotBefore: notBefore, NotAfter: notBefore.Add(168 * time.Hour)}
-	return &issuanceRecord{Serial: mtc.NewSerial(1, index), Entry: entry, Status: &status}
+// suggestTestRenewal returns the renewal information of a certificate of 7 days.
+func suggestTestRenewal(index uint64, notBefore time.Time, status readerapi.SerialStatus) *acme.RenewalInfo {
+	status.Entry = readerapi.EntrySummary{NotBefore: notBefore.Unix(), NotAfter: notBefore.Add(168 * time.Hour).Unix()}
+	return suggestRenewal(mtc.NewSerial(1, index), &status)
 }
 
 func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
@@ -30,7 +32,7 @@ func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
 	} {
 		var counts [bucketCount]int
 		for index := range uint64(certificateCount) {
-			window := suggestRenewal(newTestRecord(10_000_000_000+index, notBefore, test.status)).SuggestedWindow
+			window := suggestTestRenewal(10_000_000_000+index, notBefore, test.status).SuggestedWindow
 			if window.Start.Before(test.start) || window.End.After(test.start.Add(test.period)) || window.End.Sub(window.Start) != test.period/windowsPerPeriod {
 				t.Fatalf("%s: the window is %v, expected a sixteenth of the %v from %v", name, window, test.period, test.start)
 			}
@@ -45,7 +47,7 @@ func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
 func TestRenewalWindowIsNeverEmpty(t *testing.T) {
 	for periodSeconds := range int64(40) {
 		status := readerapi.SerialStatus{RenewalWindow: &sequencerapi.RenewalWindow{WindowStart: 1000, WindowEnd: 1000 + periodSeconds}}
-		window := suggestRenewal(newTestRecord(uint64(periodSeconds), time.Unix(0, 0), status)).SuggestedWindow
+		window := suggestTestRenewal(uint64(periodSeconds), time.Unix(0, 0), status).SuggestedWindow
 		if !window.Start.Before(window.End) || window.Start.Unix() < 1000 || window.End.Unix() > 1000+max(periodSeconds, 1) {
 			t.Errorf("a period of %d s has the window %v", periodSeconds, window)
 		}
@@ -55,9 +57,9 @@ func TestRenewalWindowIsNeverEmpty(t *testing.T) {
 func TestMovedRenewalWindowEndsBeforeTheExpiry(t *testing.T) {
 	for index := range int64(400) {
 		moved := &sequencerapi.RenewalWindow{WindowStart: index * 3600, WindowEnd: (index + 400) * 3600}
-		record := newTestRecord(uint64(index), time.Unix(0, 0), readerapi.SerialStatus{RenewalWindow: moved})
-		if window := suggestRenewal(record).SuggestedWindow; !window.End.Before(record.Entry.NotAfter) {
-			t.Fatalf("the period %+v gives the window %v, expected one before %v", moved, window, record.Entry.NotAfter)
+		window := suggestTestRenewal(uint64(index), time.Unix(0, 0), readerapi.SerialStatus{RenewalWindow: moved}).SuggestedWindow
+		if notAfter := time.Unix(168*3600, 0); !window.End.Before(notAfter) {
+			t.Fatalf("the period %+v gives the window %v, expected one before %v", moved, window, notAfter)
 		}
 	}
 }

@@ -1,9 +1,9 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -17,70 +17,128 @@ const (
 	replacementPollInterval  = 50 * time.Millisecond
 )
 
-// errOrderMayBeStored marks an error after which an order may exist.
-var errOrderMayBeStored = errors.New("the order may be stored")
+var (
+	// errOrderMayBeStored marks an error after which an order may exist.
+	errOrderMayBeStored = errors.New("the order may be stored")
+	// errPredecessorUnconfirmed means that the shard has left an order with a shardapi.Predecessor without effect.
+	errPredecessorUnconfirmed = errors.New("the shard has not confirmed the replaced certificate")
+)
 
-// replacedCertificate describes the certificate in the "replaces" field of an order.
+// replacedCertificate describes the certificate in the "replaces" field of an order. It is zero without that field.
+//
+// Usually the new order goes to the shard that has the certificate's issuance record, which checks that record in the order's
+// own call. The frontend reads the record only for another shard, or to learn why the shard has not confirmed it.
 type replacedCertificate struct {
-	// order is nil if there is no such field, or if the shard has lost the certificate's record.
-	order *shardapi.OrderID
+	record *issuanceRecord
+	// Either predecessor is left to the shard, or the frontend has checked the record and knows its order. Both are nil if
+	// the shard has lost the record.
+	predecessor *shardapi.Predecessor
+	order       *shardapi.OrderID
 	// exemption is ExemptionNone unless the certificate is due.
 	exemption shardapi.Exemption
 }
 
-// findReplacedOrder checks the "replaces" field of order (RFC 9773, Section 5).
-func (f *Frontend) findReplacedOrder(e *exchange, order *shardapi.Order) (replaced replacedCertificate, err error) {
-	if order.Replaces == "" {
-		return replaced, nil
+// getShard returns the shard of a certificate that is due.
+func (r *replacedCertificate) getShard() uint16 {
+	if r.order != nil {
+		return r.order.Shard()
 	}
-	record, err := f.fetchByCertificateID(e, order.Replaces)
-	if err == nil {
-		err = f.loadIssuance(record, e.getTimeout())
-	}
-	if err != nil {
-		return replaced, err
-	}
-	if record.Issuance != nil && record.Issuance.Account != order.Account {
-		return replaced, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
-	}
-	identifiers, err := record.listIdentifiers()
-	if err == nil && !slices.ContainsFunc(identifiers, func(old acme.Identifier) bool { return slices.Contains(order.Identifiers, old) }) {
-		err = acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
-	}
-	if err != nil || record.Issuance == nil {
-		return replaced, err
-	}
-	return replacedCertificate{&record.Issuance.Order, selectReplacementExemption(record, f.config.Clock.Now())}, nil
+	return r.record.Status.Location.Shard
 }
 
-// selectReplacementExemption returns the exemption of an order that replaces the certificate of record at now.
+// checkRefusal returns err, unless that is a rate limit which a revocation or window that the readers have missed would lift.
+func (r *replacedCertificate) checkRefusal(err error) error {
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && r.record != nil && r.record.Status.IsStale {
+		return errStaleStatus
+	}
+	return err
+}
+
+// findReplacedCertificate looks up the "replaces" field of order (RFC 9773, Section 5). It needs no current status, so that
+// renewals continue during an outage of the sequencer.
+func (f *Frontend) findReplacedCertificate(e *exchange, order *shardapi.Order) (replacedCertificate, error) {
+	if order.Replaces == "" {
+		return replacedCertificate{}, nil
+	}
+	record, err := f.fetchByCertificateID(e, order.Replaces)
+	if err != nil {
+		return replacedCertificate{}, err
+	}
+	location, exemption := record.Status.Location, selectReplacementExemption(record, f.config.Clock.Now())
+	if !location.Found || location.Shard != order.ID.Shard() || exemption == shardapi.ExemptionRevocation {
+		return f.checkReplacedRecord(e, order, record)
+	}
+	predecessor := &shardapi.Predecessor{Position: shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, Entry: record.Status.Entry}
+	return replacedCertificate{record: record, predecessor: predecessor, exemption: exemption}, nil
+}
+
+// checkReplacedRecord reads the issuance record of the certificate of record, and checks that order may replace it.
+func (f *Frontend) checkReplacedRecord(e *exchange, order *shardapi.Order, record *issuanceRecord) (replaced replacedCertificate, err error) {
+	replaced.record = record
+	if err := f.loadIssuance(record, e.getTimeout()); err != nil {
+		return replaced, err
+	}
+	issuance := record.Issuance
+	if issuance == nil {
+		if exists, err := f.loadEntry(record, e.getTimeout()); !exists {
+			return replaced, cmp.Or[error](err, newNotFound("certificate "+order.Replaces))
+		}
+		return replaced, order.CheckReplaced(order.Account, record.Encoded)
+	}
+	if err := order.CheckReplaced(issuance.Account, issuance.Entry); err != nil {
+		return replaced, err
+	}
+	now := f.config.Clock.Now()
+	replaced.order, replaced.exemption = &issuance.Order, selectReplacementExemption(record, now)
+	// A deleted replacement can be repeated, and a subscriber could revoke and replace without end.
+	if now.Sub(issuance.Order.CreatedAt()) >= shardapi.OrderRetention || replaced.exemption == shardapi.ExemptionRevocation && issuance.HasPassedLimit {
+		replaced.exemption = shardapi.ExemptionNone
+	}
+	return replaced, nil
+}
+
+// selectReplacementExemption returns the exemption that the status of record gives to its replacement at now.
 func selectReplacementExemption(record *issuanceRecord, now time.Time) shardapi.Exemption {
-	unrevoked := *record
-	unrevoked.Status = new(*record.Status)
-	unrevoked.Status.Revoked = false
+	unrevoked := *record.Status
+	unrevoked.Revoked = false
 	switch {
-	case now.Sub(record.Issuance.Order.CreatedAt()) >= shardapi.OrderRetention:
-		return shardapi.ExemptionNone // A deleted replacement can be repeated.
-	case record.Status.IsRevokedByOperator || !now.Before(suggestRenewal(&unrevoked).SuggestedWindow.Start):
+	case record.Status.IsRevokedByOperator || !now.Before(suggestRenewal(record.Serial, &unrevoked).SuggestedWindow.Start):
 		return shardapi.ExemptionRequested
-	case record.Status.Revoked && !record.Issuance.HasPassedLimit: // Its subscriber could otherwise revoke and replace without end.
+	case record.Status.Revoked:
 		return shardapi.ExemptionRevocation
 	}
 	return shardapi.ExemptionNone
 }
 
-// storeOrder returns a reply with the stored order or with a denial. replaced is the order of the certificate that it replaces, or nil.
-func (f *Frontend) storeOrder(e *exchange, request *shardapi.CreateOrderRequest, replaced *shardapi.OrderID) (*shardapi.OrderReply, error) {
-	order, shard := &request.Order, f.getShard(request.Order.ID.Shard())
+// storeNewOrder checks the "replaces" field of order, and stores order unless a rate limit rejects it.
+func (f *Frontend) storeNewOrder(e *exchange, order *shardapi.Order) (*shardapi.OrderReply, error) {
+	replaced, err := f.findReplacedCertificate(e, order)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := f.storeOrderWithinLimits(e, order, replaced)
+	if errors.Is(err, errPredecessorUnconfirmed) {
+		if replaced, err = f.checkReplacedRecord(e, order, replaced.record); err != nil {
+			return nil, err
+		}
+		reply, err = f.storeOrderWithinLimits(e, order, replaced)
+	}
+	return reply, replaced.checkRefusal(err)
+}
+
+// storeOrder returns a reply with the stored order or with a denial.
+func (f *Frontend) storeOrder(e *exchange, request *shardapi.CreateOrderRequest, certificate replacedCertificate) (*shardapi.OrderReply, error) {
+	order, shard, replaced := &request.Order, f.getShard(request.Order.ID.Shard()), certificate.order
 	createOrder := func(replaced *shardapi.OrderID) (*shardapi.OrderReply, error) {
-		reply, err := shardapi.CreateOrder.Call(shard, &shardapi.CreateOrderRequest{Order: *order, Replaced: replaced, Limits: request.Limits}, e.getTimeout())
+		sent := shardapi.CreateOrderRequest{Order: *order, Replaced: replaced, Predecessor: certificate.predecessor, Limits: request.Limits}
+		reply, err := shardapi.CreateOrder.Call(shard, &sent, e.getTimeout())
 		if errors.Is(err, rpc.ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", errOrderMayBeStored, err)
 		}
 		return reply, err
 	}
 	// One write is enough, unless the replaced order may be deleted, or another order has claimed it.
-	if replaced != nil && replaced.Shard() == order.ID.Shard() && order.Expiry().Sub(replaced.CreatedAt()) < shardapi.OrderRetention {
+	if replaced != nil && order.CanClaimAtCreation(*replaced) {
 		if reply, err := createOrder(replaced); err != nil || reply.State != nil || reply.Denial != nil {
 			return reply, err
 		}
@@ -97,10 +155,13 @@ func (f *Frontend) storeOrder(e *exchange, request *shardapi.CreateOrderRequest,
 		}
 	}
 	reply, err := createOrder(nil)
-	if err == nil && reply.State == nil && reply.Denial == nil {
-		return nil, newUnavailable("another order has taken over the replacement of the certificate")
+	switch {
+	case err != nil || reply.State != nil || reply.Denial != nil:
+		return reply, err
+	case certificate.predecessor != nil:
+		return nil, errPredecessorUnconfirmed
 	}
-	return reply, err
+	return nil, newUnavailable("another order has taken over the replacement of the certificate")
 }
 
 // claimReplacement makes order, which is not stored yet, the only replacement of the order replaced that is not invalid (RFC 9773, Section 5).

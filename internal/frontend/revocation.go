@@ -99,7 +99,7 @@ func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reas
 	if err := f.loadIssuance(record, e.getTimeout()); err != nil || record.Issuance != nil && e.account.ID == record.Issuance.Account {
 		return err
 	}
-	identifiers, err := record.listIdentifiers()
+	identifiers, err := shardapi.ListEntryIdentifiers(record.Encoded)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,10 @@ func (f frame) nextOffset() int64 { return f.offset + frameHeaderSize + int64(f.
 
 // writeFrame writes record at offset.
 func writeFrame(file io.WriterAt, offset int64, start, end uint64, record msgp.MarshalSizer) (frame, error) {
-	payload := rpc.Encode(record)
+	return writePayload(file, offset, start, end, rpc.Encode(record))
+}
+
+func writePayload(file io.WriterAt, offset int64, start, end uint64, payload []byte) (frame, error) {
 	written := frame{start, end, offset, uint32(len(payload)), crc32.ChecksumIEEE(payload)}
 	return written, written.write(file, payload)
 }

@@ -46,6 +46,8 @@ type Log struct {
 	Number  uint16
 	Tiles   *tilestore.Store
 	Batches *BatchStore
+	// Summaries is empty, except on a reader.
+	Summaries *SummaryStore
 }
 
 // Open opens the logs that exist in the store's directory.
@@ -116,7 +118,9 @@ func (s *Store) openLog(number uint16) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(err, tiles.Close())
 	}
-	return &Log{Number: number, Tiles: tiles, Batches: batches}, nil
+	log := &Log{Number: number, Tiles: tiles, Batches: batches}
+	log.Summaries = newSummaryStore(log, fs, directory)
+	return log, nil
 }
 
 func (o Options) getTileOptions(number uint16) tilestore.Options {

@@ -1,16 +1,20 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"math"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard"
 	"heliotrope.example/mtca/mtc"
 )
@@ -66,7 +70,7 @@ func LoadIssuancePolicy(configPath string) (*profile.Policy, error) {
 }
 
 // CopyPopulatedData gives a node its part of the data of a populated replica: one of its own group, or for a reader or
-// mirror one of the sequencer. copyTree creates the directory destination.
+// mirror one of the sequencer. A reader can also copy another. copyTree creates the directory destination.
 func CopyPopulatedData(configPath, sourceConfigPath string, copyTree func(source, destination string) error) error {
 	source, err := newNode(sourceConfigPath)
 	if err != nil {
@@ -83,6 +87,20 @@ func CopyPopulatedData(configPath, sourceConfigPath string, copyTree func(source
 			}
 			err = errors.Join(err, copyTree(from, to))
 		}
+		if err == nil && n.config.Role == config.RoleReader {
+			err = n.deriveSummaries()
+		}
 		return err
 	})
+}
+
+// deriveSummaries writes the files that a reader derives from its first log, unless it has them.
+func (n *node) deriveSummaries() error {
+	store, err := logstore.Open(logstore.Options{Tiles: n.getLogStoreOptions(), Logger: n.logger})
+	if err != nil {
+		return err
+	}
+	log := store.GetLog(1)
+	_, err = log.Summaries.Update(context.Background(), &sequencerapi.LogHead{Size: log.Batches.End()}, math.MaxInt)
+	return errors.Join(err, store.Sync(), store.Close())
 }

@@ -1,10 +1,8 @@
 package reader
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"sort"
 	"time"
 
@@ -161,86 +159,6 @@ func (v *view) readBatch(serial mtc.Serial) (*readerapi.BatchRecord, error) {
 		return nil, fmt.Errorf("%w: %s was abandoned with its log", logstore.ErrNoBatch, serial.Describe())
 	}
 	return record, err
-}
-
-// handleGetStatus calls a serial number unknown only if the reader is following the sequencer and
-// still lacks it after the wait.
-func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*readerapi.SerialStatus, error)) {
-	serial := request.Serial
-	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {
-		switch {
-		case !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.failure.Load() != nil:
-			reply(nil, errCatchingUp)
-		case !v.hasSerial(serial):
-			_, err := r.checkViewAge()
-			reply(&readerapi.SerialStatus{}, err)
-		default:
-			mayReadTiles := v.events.FindRenewalWindow(serial, math.MaxInt64) != nil
-			enqueueRead(r.selectQueue(r.lookupJobs, mayReadTiles && v.isArchived(serial)), reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
-		}
-	})
-}
-
-// getRevocationStatus returns the status of serial without its location.
-func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
-	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
-	if single, isRevoked := r.revocations.get(serial); isRevoked {
-		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
-		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil
-	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
-		status.Revoked, status.RevokedAt, status.IsRevokedByOperator = true, revoked.RevokedAt, true
-	}
-	if status.Revoked && r.config.Loop.CheckClock() == nil { // All clocks may have been ahead.
-		status.RevokedAt = min(status.RevokedAt, r.config.Loop.Now().Unix())
-	}
-	return status
-}
-
-// replaceIgnoredWindow returns latest, unless that starts too late for the certificate and an earlier window does not.
-func (v *view) replaceIgnoredWindow(serial mtc.Serial, latest *sequencerapi.RenewalWindow) (*sequencerapi.RenewalWindow, error) {
-	if latest == nil || v.events.FindRenewalWindow(serial, latest.WindowStart) == nil {
-		return latest, nil
-	}
-	entries, err := v.logs[serial.LogNumber()-1].Tiles.ReadEntries(serial.Index(), serial.Index()+1)
-	if errors.Is(err, tilestore.ErrPruned) {
-		return latest, nil
-	} else if err != nil {
-		return nil, err
-	}
-	entry, err := mtc.ParseEntry(entries[0])
-	if errors.Is(err, mtc.ErrNullEntry) {
-		return latest, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return cmp.Or(v.events.FindRenewalWindow(serial, sequencerapi.ComputeRenewalLimit(entry.NotBefore, entry.NotAfter)), latest), nil
-}
-
-func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
-	status := r.getRevocationStatus(v, serial)
-	if _, err := r.checkViewAge(); err != nil && !status.Revoked { // A revocation is permanent, so it is never stale.
-		return nil, err
-	}
-	var err error
-	if status.RenewalWindow, err = v.replaceIgnoredWindow(serial, status.RenewalWindow); err != nil && !status.Revoked {
-		return nil, err
-	}
-	record, err := v.readBatch(serial)
-	if errors.Is(err, logstore.ErrNoBatch) {
-		return status, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if status.Location = sequencerapi.Locate(record.Ranges, serial); status.Location.Found {
-		return status, nil
-	}
-	// After a restore, a shard may claim an entry later than its batch record was made.
-	location, err := callSequencer(r, sequencerapi.LocateSerial, &sequencerapi.SerialRequest{Serial: serial})
-	if err != nil {
-		return nil, err
-	}
-	status.Location = *location
-	return status, nil
 }
 
 func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {

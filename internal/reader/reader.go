@@ -148,6 +148,7 @@ func Start(config Config) (r *Reader, err error) {
 	r.goroutines.Go(r.followRevocationList)
 	r.goroutines.Go(r.followPeers)
 	r.goroutines.Go(r.runMaintenance)
+	r.goroutines.Go(r.followSummaries)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })
 	}

@@ -132,6 +132,9 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) error {
 		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, now)
 		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
+		if err == nil {
+			err = confirmPredecessor(reader, request)
+		}
 		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
 		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID
@@ -140,6 +143,9 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 		}
 		return errors.Join(err, s.state.findReusable(reader, order, now))
 	}, func(err error) {
+		if err == nil && request.Predecessor != nil && request.Replaced == nil {
+			err = deniedError{}
+		}
 		if err != nil {
 			done(err)
 			return

@@ -18,7 +18,7 @@ import (
 // errChargeRefused is the result of a command that a counter has rejected.
 var errChargeRefused = errors.New("a rate limit rejects the command")
 
-// deniedError ends a request before its command. Without a denial, the request was a dry run.
+// deniedError ends a request before its command. Without a denial, the request was a dry run, or its predecessor is not confirmed.
 type deniedError struct{ denial *shardapi.Denial }
 
 func (deniedError) Error() string { return "the request ended at the rate limits" }

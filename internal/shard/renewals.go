@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
@@ -46,6 +47,21 @@ func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 		return shardapi.PrecedentNone, err
 	}
 	return shardapi.PrecedentSameAccount, nil
+}
+
+// confirmPredecessor sets request.Replaced if request.Order may replace request.Predecessor. It may run off the loop, because an
+// issuance record never changes its entry, account or order. The frontend has read from the log that the entry is not null.
+func confirmPredecessor(reader writebuffer.Reader, request *shardapi.CreateOrderRequest) error {
+	if request.Predecessor == nil {
+		return nil
+	}
+	request.Replaced = nil
+	issuance, err := getIssuance(reader, request.Predecessor.Position)
+	if issuance != nil && !issuance.IsNull && readerapi.SummarizeEntry(issuance.Entry) == request.Predecessor.Entry &&
+		request.Order.CheckReplaced(issuance.Account, issuance.Entry) == nil && request.Order.CanClaimAtCreation(issuance.Order) {
+		request.Replaced = &issuance.Order
+	}
+	return err
 }
 
 // updatePlacementFlag sets hasOrdersPlacedByAccount from the metadata.

@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 // This file says which limits apply to which event, and where their counters are.
@@ -64,12 +65,12 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewa
 	return e, limits
 }
 
-// NewReplacement returns the event of order as an exempt replacement for the certificate of the order replaced. Its counter is
-// on the shard of replaced, because the names of order may select any shard.
-func (l *Limiter) NewReplacement(order, replaced shardapi.OrderID) *Event {
+// NewReplacement returns the event of order as an exempt replacement for the certificate with serial. Its counter is on
+// certificateShard, which has issued that certificate, because the names of order may select any shard.
+func (l *Limiter) NewReplacement(order shardapi.OrderID, serial mtc.Serial, certificateShard uint16) *Event {
 	e := l.newEvent(order.GetEventID(), order.Shard())
-	attempts := newAttempts(computeKey("replacement", string(replaced[:])), replacementAttemptCount, attemptPeriod)
-	e.demands = []demand{{Demand: attempts, shard: replaced.Shard()}}
+	attempts := newAttempts(computeKey("replacement", strconv.FormatUint(uint64(serial), 10)), replacementAttemptCount, attemptPeriod)
+	e.demands = []demand{{Demand: attempts, shard: certificateShard}}
 	return e
 }
 

@@ -299,6 +299,68 @@ func (z *EntryReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z EntrySummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.NotBefore)
+	o = msgp.AppendInt64(o, z.NotAfter)
+	o = msgp.AppendUint16(o, z.Checksum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EntrySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.NotBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotAfter, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EntrySummary) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LandmarkProof) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -621,8 +683,8 @@ func (z *PublishedState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SerialStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Revoked)
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendInt64(o, z.RevokedAt)
@@ -641,6 +703,12 @@ func (z *SerialStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsRevokedByOperator)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Entry.NotBefore)
+	o = msgp.AppendInt64(o, z.Entry.NotAfter)
+	o = msgp.AppendUint16(o, z.Entry.Checksum)
+	o = msgp.AppendBool(o, z.IsStale)
 	return
 }
 
@@ -712,6 +780,56 @@ func (z *SerialStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		for zb0002 > 0 {
+			z.Entry.NotBefore, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entry", "NotBefore")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Entry.NotAfter, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entry", "NotAfter")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Entry.Checksum, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entry", "Checksum")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsStale, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStale")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -732,21 +850,22 @@ func (z *SerialStatus) Msgsize() (s int) {
 	} else {
 		s += z.RenewalWindow.Msgsize()
 	}
-	s += z.Location.Msgsize() + msgp.BoolSize
+	s += z.Location.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *StatusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
 	o, err = z.MinEvent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "MinEvent")
 		return
 	}
+	o = msgp.AppendBool(o, z.AcceptsStale)
 	return
 }
 
@@ -779,6 +898,14 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsStale, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsStale")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -793,7 +920,7 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StatusRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.MinEvent.Msgsize()
+	s = 1 + msgp.Uint64Size + z.MinEvent.Msgsize() + msgp.BoolSize
 	return
 }
 

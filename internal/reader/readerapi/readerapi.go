@@ -34,7 +34,7 @@ var (
 	GetBatch = rpc.NewMethod[SerialRequest, BatchRecord](301, "reader.GetBatch", rpc.RoleFrontend)
 	// ProveLandmark returns the inclusion proof of an entry in its landmark subtree.
 	ProveLandmark = rpc.NewMethod[SerialRequest, LandmarkProof](302, "reader.ProveLandmark", rpc.RoleFrontend)
-	// GetStatus returns the origin, revocation status and renewal window override of a serial number.
+	// GetStatus returns the validity period, origin, revocation status and renewal window override of a serial number.
 	GetStatus = rpc.NewMethod[StatusRequest, SerialStatus](303, "reader.GetStatus", rpc.RoleFrontend, rpc.RoleSequencer)
 	// ListBlockedKeys returns compromised keys. The reply is empty after sequencerapi.LongPollTimeout.
 	ListBlockedKeys = rpc.NewMethod[BlockedKeysRequest, BlockedKeys](304, "reader.ListBlockedKeys", rpc.RoleFrontend)
@@ -88,6 +88,8 @@ type LandmarkProof struct {
 type StatusRequest struct {
 	Serial   mtc.Serial
 	MinEvent sequencerapi.EventPosition
+	// AcceptsStale asks for SerialStatus.IsStale instead of an error.
+	AcceptsStale bool
 }
 
 // SerialStatus is what has happened to a certificate since its issuance.
@@ -98,6 +100,10 @@ type SerialStatus struct {
 	RenewalWindow       *sequencerapi.RenewalWindow
 	Location            sequencerapi.Location // found for a certified entry until two days after its expiry
 	IsRevokedByOperator bool
+	// Entry may be unknown for a certificate whose entry is pruned or in the archive.
+	Entry EntrySummary
+	// IsStale means that the status may lack a revocation or window that is older than MaxViewAge.
+	IsStale bool
 }
 
 // BlockedKeysRequest asks for the keys blocked at or after Start, which is 0 or a reply's Next.
@@ -125,7 +131,7 @@ type EntryReport struct {
 	Batch      *sequencerapi.SignedSubtree // nil once the entry has expired and its batch record is deleted
 	BatchProof []mtc.Hash
 	Landmark   LandmarkProof
-	Status     SerialStatus // without Location
+	Status     SerialStatus // without Location and Entry
 	// IsCurrent is set if the report reflects all that the sequencer had committed when the request arrived.
 	IsCurrent bool
 }

@@ -971,8 +971,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1001,6 +1001,15 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.LacksEarlierMark)
+	if z.Predecessor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Predecessor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessor")
+			return
+		}
+	}
 	return
 }
 
@@ -1088,6 +1097,25 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Predecessor = nil
+		} else {
+			if z.Predecessor == nil {
+				z.Predecessor = new(Predecessor)
+			}
+			bts, err = z.Predecessor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1118,6 +1146,11 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 		s += z.Charges[za0002].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Predecessor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Predecessor.Msgsize()
+	}
 	return
 }
 
@@ -4033,6 +4066,92 @@ func (z *Precedent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Precedent) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Position.Epoch)
+	o = msgp.AppendUint64(o, z.Position.Sequence)
+	o, err = z.Entry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Entry")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Predecessor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Sequence")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Predecessor) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + z.Entry.Msgsize()
 	return
 }
 

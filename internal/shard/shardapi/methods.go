@@ -29,6 +29,9 @@ type CreateOrderRequest struct {
 	Charges []Demand
 	// LacksEarlierMark is set by a leader that has found no replacement of Replaced in the data of earlier format versions.
 	LacksEarlierMark bool
+	// Predecessor is the certificate that Order.Replaces names, if this shard has issued it. The leader derives Replaced from it.
+	// Unless its issuance record passes Order.CheckReplaced and Order.CanClaimAtCreation, the reply is empty.
+	Predecessor *Predecessor
 }
 
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.

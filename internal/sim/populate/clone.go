@@ -15,7 +15,7 @@ import (
 // isImmutable reports whether a node only ever reads or unlinks the file at index in entries, which are the sorted entries of directory.
 func isImmutable(directory string, entries []fs.DirEntry, index int) bool {
 	switch extension := filepath.Ext(entries[index].Name()); extension {
-	case ".sst", ".seg":
+	case ".sst", ".seg", ".summary":
 		return true
 	case ".batches": // Only the last one grows.
 		return slices.ContainsFunc(entries[index+1:], func(later fs.DirEntry) bool { return filepath.Ext(later.Name()) == extension })

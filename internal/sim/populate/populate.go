@@ -269,6 +269,7 @@ func interleaveRuns(source round, pending []sequencerapi.Run) sequencer.OfflineR
 // linkOtherNodes gives each node the data of the first replica of its group, or else that of the sequencer.
 func (j *Job) linkOtherNodes(sequencerFile string) error {
 	sourceFiles := map[string]string{} // by group
+	readerSource := sequencerFile
 	for _, member := range j.Endpoints.Nodes {
 		source := sequencerFile
 		if member.Role == config.RoleShard || member.Role == config.RoleSequencer {
@@ -276,6 +277,8 @@ func (j *Job) linkOtherNodes(sequencerFile string) error {
 				sourceFiles[member.Group] = member.ConfigFile
 				continue
 			}
+		} else if member.Role == config.RoleReader { // Only the first derives its summaries.
+			source, readerSource = readerSource, member.ConfigFile
 		}
 		if err := node.CopyPopulatedData(member.ConfigFile, source, LinkTree); err != nil {
 			return fmt.Errorf("%s: %w", member.Name, err)

@@ -1,0 +1,96 @@
+package frontend
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/routing"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// countCalls counts the calls of n to the shards and readers from now on.
+func (n *testNode) countCalls() *callCounter {
+	counter := &callCounter{counts: make(map[uint16]int)}
+	n.changeSettings(func(settings *Settings) {
+		settings.Shards, settings.Readers = nil, countedCaller{settings.Readers, counter}
+		for _, shard := range n.shards {
+			settings.Shards = append(settings.Shards, countedCaller{shard, counter})
+		}
+	})
+	testutil.WaitUntil(n.t, time.Minute, func() error { // Until its first probe, any shard may have a precedent.
+		if slices.ContainsFunc(n.settings.Load().routes, (*routing.Route).MayHaveOrdersPlacedByAccount) {
+			return rpc.ErrUnavailable
+		}
+		return nil
+	})
+	return counter
+}
+
+func (c *callCounter) checkCounts(t *testing.T, expectedCounts map[uint16]int) {
+	t.Helper()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for method, expected := range expectedCounts {
+		if c.counts[method] != expected {
+			t.Errorf("method %d was called %d times, expected %d", method, c.counts[method], expected)
+		}
+	}
+}
+
+func (n *testNode) getRenewalInfo(certificateID string) error {
+	return n.post(n.registerAccount(generateKey()), testBaseURL+pathRenewalInfo+"/"+certificateID, nil, nil)
+}
+
+func TestReplacementReadsNoEntryAndOnItsOwnShardNoIssuanceRecord(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(openWindow), withOrderLimits(50))
+	owner, kept := node.registerAccount(generateKey()), node.findName("z", 0)
+	certificates := []string{node.obtain(owner, kept), node.obtain(owner, kept), node.obtain(owner, kept)}
+	counter := node.countCalls()
+	testutil.RequireNoError(t, node.getRenewalInfo(certificates[0]))
+	node.createOrder(owner, newReplacement(certificates[0], kept))
+	node.createOrder(owner, newReplacement(certificates[1], node.findName("a", 0), kept))
+	counter.checkCounts(t, map[uint16]int{readerapi.GetStatus.ID(): 3, shardapi.CreateOrder.ID(): 2, shardapi.GetIssuance.ID(): 0})
+	node.createOrder(owner, newReplacement(certificates[2], node.findName("a", 1), kept))
+	counter.checkCounts(t, map[uint16]int{readerapi.GetEntry.ID(): 0, shardapi.GetIssuance.ID(): 1})
+}
+
+func TestShardConfirmsOnlyAPredecessorThatTheOrderMayReplace(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner, other := node.registerAccount(generateKey()), node.registerAccount(generateKey())
+	certificate := node.obtain(owner, "a.test")
+	checkProblem(t, node.postOrder(other, newReplacement(certificate, "a.test")), acme.Unauthorized)
+	checkProblem(t, node.postOrder(owner, newReplacement(certificate, "b.test")), acme.Malformed)
+	node.createOrder(owner, newReplacement(certificate, "a.test"))
+	checkProblem(t, node.postOrder(owner, newReplacement(certificate, "a.test")), acme.AlreadyReplaced)
+}
+
+// A restored shard has lost the record of the logged entry, and has that of another at its position.
+func TestRecordOfAnotherEntryIsNotReplaced(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner := node.registerAccount(generateKey())
+	recorded, lost := node.obtain(owner, "a.test", "b.test"), node.obtain(owner, "a.test")
+	node.changeSettings(withStatus(func(status *readerapi.SerialStatus) { status.Location.Sequence = 0 }))
+	checkProblem(t, node.postOrder(owner, newReplacement(lost, "b.test")), acme.Malformed)
+	node.createOrder(owner, newReplacement(lost, "a.test"))
+	node.createOrder(owner, newReplacement(recorded, "a.test"))
+}
+
+func TestStaleStatusPermitsAReplacementButNoRenewalInformationOrRateLimit(t *testing.T) {
+	node, _ := startNodes(t, 1, withOrderLimits(3))
+	owner := node.registerAccount(generateKey())
+	first, second, current := node.obtain(owner, "a.test"), node.obtain(owner, "a.test"), node.settings.Load().Settings.Readers
+	node.changeSettings(withStatus(func(status *readerapi.SerialStatus) { status.IsStale = true }))
+	node.changeSettings(func(settings *Settings) { settings.ReaderMembers = []rpc.Caller{unavailableCaller{}} })
+	checkProblem(t, node.getRenewalInfo(first), acme.ServerInternal)
+	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(first, "a.test"))))
+	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.ServerInternal)
+
+	node.changeSettings(func(settings *Settings) { settings.ReaderMembers = []rpc.Caller{unavailableCaller{}, current} })
+	testutil.RequireNoError(t, node.getRenewalInfo(first))
+	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.RateLimited)
+}

@@ -1,0 +1,257 @@
+package logstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	summaryDirectoryName, summaryFileSuffix = "summaries", ".summary"
+	// maxSummaryCount bounds the memory of a log's summaries to 600 MB. It is 3 weeks of 40 million certificates.
+	maxSummaryCount = 1 << 27
+)
+
+// SummaryStore is a reader's index from an entry to its Summary, which spares a renewal the entry's bundle and batch record
+// (journal/renewal-summaries.md). It has the full tiles of certified entries that have not expired, all in memory.
+//
+// Summaries are derived data. Each complete segment has a file of them, so that a start need not derive them again. The file
+// names the segment's root, and one that is missing, corrupt or of another log is rebuilt. A caller that finds no summary
+// reads the entry and its batch record. All methods but Update are safe for concurrent use.
+type SummaryStore struct {
+	log       *Log
+	fs        vfs.FS
+	directory string
+
+	mutex    sync.RWMutex
+	segments map[uint64]*summarySlot // by segment number
+
+	// These fields belong to Update. Once it has run, there is no slot or file below firstSegment.
+	firstSegment uint64
+	hasUpdated   bool
+}
+
+type summarySlot struct {
+	summary  atomic.Pointer[segmentSummary] // nil without any tile
+	readOnce sync.Once                      // of the file; precedes any other change of summary
+}
+
+func newSummaryStore(log *Log, fs vfs.FS, logDirectory string) *SummaryStore {
+	return &SummaryStore{log: log, fs: fs, directory: fs.PathJoin(logDirectory, summaryDirectoryName), segments: make(map[uint64]*summarySlot)}
+}
+
+// Find returns the summary of the entry at index if it is in memory.
+func (s *SummaryStore) Find(index uint64) (summary Summary, found bool) {
+	segmentSize := s.log.Tiles.SegmentSize()
+	s.mutex.RLock()
+	slot := s.segments[index/segmentSize]
+	s.mutex.RUnlock()
+	if slot == nil {
+		return summary, false
+	}
+	return slot.summary.Load().findSummary(index % segmentSize)
+}
+
+// Read is Find, but does not wait for Update to read the file that has index. head is the certified state of the log.
+func (s *SummaryStore) Read(index uint64, head *sequencerapi.LogHead) (summary Summary, found bool) {
+	if s.getStart(head) <= index && index < head.Size {
+		s.loadSegment(index / s.log.Tiles.SegmentSize())
+	}
+	return s.Find(index)
+}
+
+// getStart returns the first index that gets a summary.
+func (s *SummaryStore) getStart(head *sequencerapi.LogHead) uint64 {
+	return max(head.ExpiredSize, s.log.Tiles.MinimumIndex(), head.Size-min(head.Size, maxSummaryCount))
+}
+
+func (s *SummaryStore) loadSegment(number uint64) *summarySlot {
+	s.mutex.Lock()
+	slot := s.segments[number]
+	if slot == nil {
+		slot = new(summarySlot)
+		s.segments[number] = slot
+	}
+	s.mutex.Unlock()
+	slot.readOnce.Do(func() {
+		if stored, err := s.readFile(number); err == nil { // Otherwise Update replaces the file.
+			slot.summary.Store(stored)
+		}
+	})
+	return slot
+}
+
+// Update deletes the summaries that head has expired, reads all files, and then derives the newest missing summaries, of at most
+// maxSegmentCount segments. It continues after an error, and reports whether that limit has ended it.
+func (s *SummaryStore) Update(ctx context.Context, head *sequencerapi.LogHead, maxSegmentCount int) (isIncomplete bool, err error) {
+	segmentSize, start, end := s.log.Tiles.SegmentSize(), s.getStart(head), head.Size-head.Size%tilestore.TileWidth
+	err = s.deleteBefore(start / segmentSize)
+	var incomplete []uint64
+	for number := start / segmentSize; max(number*segmentSize, start) < end && ctx.Err() == nil; number++ {
+		summary := s.loadSegment(number).summary.Load()
+		if summary == nil || number*segmentSize+uint64(len(summary.offsets))*tilestore.TileWidth < min(end, (number+1)*segmentSize) {
+			incomplete = append(incomplete, number)
+		}
+	}
+	for _, number := range slices.Backward(incomplete) {
+		if maxSegmentCount == 0 || ctx.Err() != nil {
+			return true, errors.Join(err, ctx.Err())
+		}
+		if failure := s.extendSegment(ctx, number, start, min(end, (number+1)*segmentSize)); failure == nil {
+			maxSegmentCount--
+		} else if err == nil {
+			err = fmt.Errorf("summarizing segment %d of log %d: %w", number, s.log.Number, failure)
+		}
+	}
+	return false, err
+}
+
+// extendSegment derives the summaries of a segment up to end, except for entries before start. It writes a complete segment to
+// its file. If that fails, the next start derives them again.
+func (s *SummaryStore) extendSegment(ctx context.Context, number, start, end uint64) error {
+	slot, segmentSize := s.loadSegment(number), s.log.Tiles.SegmentSize()
+	var extended segmentSummary
+	if current := slot.summary.Load(); current != nil {
+		extended = *current
+	}
+	source := summarySource{log: s.log, start: start, endTile: end / tilestore.TileWidth}
+	for tile := number*segmentSize/tilestore.TileWidth + uint64(len(extended.offsets)); tile < source.endTile; tile++ {
+		summaries, err := source.summarizeTile(tile)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		extended.appendTile(summaries)
+		slot.summary.Store(new(extended))
+	}
+	if end%segmentSize != 0 {
+		return nil
+	}
+	extended.encoded = bytes.Clone(extended.encoded) // without spare capacity
+	slot.summary.Store(&extended)
+	return s.writeFile(number, &extended)
+}
+
+// summarySource reads the entries and batch records of consecutive tiles.
+type summarySource struct {
+	log            *Log
+	start, endTile uint64
+	bundles        [][]byte // of the next tiles
+	record         *sequencerapi.BatchRecord
+	summaries      [tilestore.TileWidth]Summary
+}
+
+// summarizeTile omits the entries before s.start, and those of an abandoned log's end. The result is valid until the next call.
+func (s *summarySource) summarizeTile(tile uint64) (_ *[tilestore.TileWidth]Summary, err error) {
+	clear(s.summaries[:])
+	first, end := tile*tilestore.TileWidth, (tile+1)*tilestore.TileWidth
+	if end <= s.start {
+		return &s.summaries, nil
+	}
+	if len(s.bundles) == 0 {
+		if s.bundles, err = s.log.Tiles.ReadBundles(tile, s.endTile, maxReplyBytes); err != nil {
+			return nil, err
+		}
+	}
+	entries, err := tilestore.DecodeBundle(s.bundles[0])
+	if err != nil {
+		return nil, err
+	}
+	s.bundles = s.bundles[1:]
+	for index := max(first, s.start); index < end; index++ {
+		if s.record == nil || index >= s.record.End {
+			if s.record, err = s.log.Batches.Read(index); err != nil {
+				return nil, err
+			}
+		}
+		if !s.record.IsAbandoned {
+			s.summaries[index-first] = Summary{readerapi.SummarizeEntry(entries[index-first]), sequencerapi.Locate(s.record.Ranges, mtc.NewSerial(s.log.Number, index))}
+		}
+	}
+	return &s.summaries, nil
+}
+
+func (s *SummaryStore) formatPath(number uint64) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%015d%s", number*s.log.Tiles.SegmentSize(), summaryFileSuffix))
+}
+
+// describeSegment returns the entries of a complete segment, and their root.
+func (s *SummaryStore) describeSegment(number uint64) (mtc.Subtree, mtc.Hash, error) {
+	subtree := mtc.Subtree{Start: number * s.log.Tiles.SegmentSize(), End: (number + 1) * s.log.Tiles.SegmentSize()}
+	root, err := s.log.Tiles.HashSubtree(subtree)
+	return subtree, root, err
+}
+
+func (s *SummaryStore) writeFile(number uint64, summary *segmentSummary) error {
+	subtree, root, err := s.describeSegment(number)
+	if err == nil {
+		err = durablefile.CreateDirectory(s.fs, s.directory, 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	return replaceFile(s.fs, s.formatPath(number), func(file io.WriterAt) error {
+		_, err := writePayload(file, int64(len(fileMagic)), subtree.Start, subtree.End, slices.Concat(root[:], summary.encoded))
+		return err
+	})
+}
+
+func (s *SummaryStore) readFile(number uint64) (*segmentSummary, error) {
+	subtree, root, err := s.describeSegment(number)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.fs.Open(s.formatPath(number))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	frames, err := scanFrames(file, subtree.Start)
+	if len(frames) == 0 {
+		return nil, errors.Join(err, tilestore.ErrCorrupt)
+	}
+	payload, err := frames[0].readPayload(file)
+	encoded, hasRoot := bytes.CutPrefix(payload, root[:])
+	if !hasRoot {
+		return nil, errors.Join(err, tilestore.ErrCorrupt)
+	}
+	return parseSegmentSummary(encoded, int(subtree.Size()/tilestore.TileWidth))
+}
+
+// deleteBefore deletes the summaries of the segments below number. A file that reappears after a crash is deleted after the next start.
+func (s *SummaryStore) deleteBefore(number uint64) error {
+	if s.hasUpdated && number <= s.firstSegment {
+		return nil
+	}
+	s.firstSegment, s.hasUpdated = number, true
+	s.mutex.Lock()
+	maps.DeleteFunc(s.segments, func(deleted uint64, _ *summarySlot) bool { return deleted < number })
+	s.mutex.Unlock()
+	names, err := s.fs.List(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		digits, _, _ := strings.Cut(name, summaryFileSuffix)
+		if start, parseError := strconv.ParseUint(digits, 10, 64); parseError == nil && start < number*s.log.Tiles.SegmentSize() {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package reader
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"time"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// summaryRetryDelay follows a failure to derive summaries, whose cause may be an archive or a file that awaits its repair.
+const summaryRetryDelay = 10 * time.Second
+
+// followSummaries keeps the summaries of all logs current until the reader closes. It derives one segment of each log
+// at a time, so that a rebuild does not delay those of new entries.
+func (r *Reader) followSummaries() {
+	for delay := time.Duration(0); r.sleepWhileOpen(delay); {
+		delay = maintenanceInterval
+		v := r.view.Load()
+		for i := 0; v.ready && i < len(v.logs); i++ {
+			isIncomplete, err := v.logs[i].Summaries.Update(r.ctx, &v.head.Logs[i], 1)
+			if err != nil && r.ctx.Err() == nil {
+				r.config.Logger.Warn("updating the summaries of entries failed; retrying", "error", err)
+				delay = max(delay, summaryRetryDelay)
+			}
+			if isIncomplete {
+				delay = 0
+				break
+			}
+		}
+	}
+}
+
+// handleGetStatus calls a serial number unknown only if the reader is following the sequencer and
+// still lacks it after the wait. With a summary in memory, it replies without a worker.
+func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*readerapi.SerialStatus, error)) {
+	serial := request.Serial
+	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {
+		if !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.failure.Load() != nil {
+			reply(nil, errCatchingUp)
+			return
+		}
+		_, ageError := r.checkViewAge()
+		if !v.hasSerial(serial) {
+			reply(&readerapi.SerialStatus{}, ageError)
+			return
+		}
+		status := r.getRevocationStatus(v, serial)
+		status.IsStale = ageError != nil && !status.Revoked // A revocation is permanent, so it is never stale.
+		if status.IsStale && !request.AcceptsStale {
+			reply(nil, ageError)
+			return
+		}
+		if summary, found := v.logs[serial.LogNumber()-1].Summaries.Find(serial.Index()); found && !v.hasExpired(serial) {
+			reply(v.completeStatus(status, serial, summary), nil)
+			return
+		}
+		enqueueRead(r.selectQueue(r.lookupJobs, v.isArchived(serial) && v.hasOverlappingWindows(serial)), reply, func() (*readerapi.SerialStatus, error) {
+			summary, err := r.readSummary(v, serial, status.Revoked)
+			return v.completeStatus(status, serial, summary), err
+		})
+	})
+}
+
+// getRevocationStatus returns the status of serial without the parts of a logstore.Summary.
+func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
+	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
+	if single, isRevoked := r.revocations.get(serial); isRevoked {
+		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
+		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil
+	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
+		status.Revoked, status.RevokedAt, status.IsRevokedByOperator = true, revoked.RevokedAt, true
+	}
+	if status.Revoked && r.config.Loop.CheckClock() == nil { // All clocks may have been ahead.
+		status.RevokedAt = min(status.RevokedAt, r.config.Loop.Now().Unix())
+	}
+	return status
+}
+
+// completeStatus adds summary to status. It replaces a window that starts too late for the certificate by an earlier one that does not.
+func (v *view) completeStatus(status *readerapi.SerialStatus, serial mtc.Serial, summary logstore.Summary) *readerapi.SerialStatus {
+	status.Entry, status.Location = summary.Entry, summary.Location
+	if status.RenewalWindow != nil && summary.Entry.IsKnown() {
+		limit := sequencerapi.ComputeRenewalLimit(time.Unix(summary.Entry.NotBefore, 0), time.Unix(summary.Entry.NotAfter, 0))
+		status.RenewalWindow = cmp.Or(v.events.FindRenewalWindow(serial, limit), status.RenewalWindow)
+	}
+	return status
+}
+
+// hasOverlappingWindows reports whether the renewal window of serial depends on its validity period.
+func (v *view) hasOverlappingWindows(serial mtc.Serial) bool {
+	latest := v.events.FindRenewalWindow(serial, math.MaxInt64)
+	return latest != nil && v.events.FindRenewalWindow(serial, latest.WindowStart) != nil
+}
+
+func (v *view) hasExpired(serial mtc.Serial) bool {
+	return serial.Index() < v.head.Logs[serial.LogNumber()-1].ExpiredSize
+}
+
+// readSummary returns what the disk has of the summary of serial. It reads an archived entry only if the window depends on it.
+// isRevoked makes the entry optional, because its window is then in the past.
+func (r *Reader) readSummary(v *view, serial mtc.Serial, isRevoked bool) (summary logstore.Summary, err error) {
+	log, index := v.logs[serial.LogNumber()-1], serial.Index()
+	if stored, found := log.Summaries.Read(index, &v.head.Logs[serial.LogNumber()-1]); found && !v.hasExpired(serial) {
+		return stored, nil
+	}
+	if !v.isArchived(serial) || v.hasOverlappingWindows(serial) {
+		entries, err := log.Tiles.ReadEntries(index, index+1)
+		if err == nil {
+			summary.Entry = readerapi.SummarizeEntry(entries[0])
+		} else if !isRevoked && !errors.Is(err, tilestore.ErrPruned) {
+			return summary, err
+		}
+	}
+	record, err := v.readBatch(serial)
+	if errors.Is(err, logstore.ErrNoBatch) {
+		return summary, nil
+	} else if err != nil {
+		return summary, err
+	}
+	if summary.Location = sequencerapi.Locate(record.Ranges, serial); summary.Location.Found {
+		return summary, nil
+	}
+	// After a restore, a shard may claim an entry later than its batch record was made.
+	location, err := callSequencer(r, sequencerapi.LocateSerial, &sequencerapi.SerialRequest{Serial: serial})
+	if err == nil {
+		summary.Location = *location
+	}
+	return summary, err
+}
