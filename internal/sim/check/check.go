@@ -2,24 +2,28 @@
 // docs/guarantees.md. It shares no parsing or verification code with the server: Merkle trees are torchwood's, and
 // the other formats are decoded here.
 //
-// Run checks the history files of one machine, with memory proportional to their orders and independent of the log's
-// size. Summary.Merge combines machines, and Summary.Evaluate gives the verdicts.
+// Run checks history files against the logs, with memory proportional to their orders and independent of the logs'
+// size. Summary.Merge combines runs that read different files or copies, and Summary.Evaluate gives the verdicts.
 package check
 
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/sim/history"
 )
 
 // Config is the input of Run. Issuance must have stopped. The struct tags define command-line flags.
 type Config struct {
-	History string            `placeholder:"DIR" help:"This machine's history files. Without it, only the logs are checked."`
+	History string            `placeholder:"DIR" help:"History files. Without it, only the logs are checked."`
 	Trust   string            `placeholder:"FILE" help:"trust.json."`
 	Readers []string          `name:"reader" placeholder:"URL" help:"A reader's URL, without the log number."`
 	Mirrors map[string]string `name:"mirror" placeholder:"NODE=URL" help:"A mirror's node name and URL, without the origin hash."`
@@ -32,14 +36,19 @@ type Config struct {
 	Outages  []Interval `name:"outage" placeholder:"START/END" help:"An interval throughout which no quorum of mirrors was reachable, and that the history does not record."`
 }
 
-// checker holds the state of one Run.
+// checker holds the state of one Run. Its fields other than results do not change while files are read, and are safe for concurrent use.
 type checker struct {
 	config   *Config
-	summary  *Summary
 	keys     *keySet
 	logs     []*finalLog
-	faults   []*history.Fault
 	timeline timeline
+	results
+}
+
+// results is what history files contribute to a Run.
+type results struct {
+	summary *Summary
+	faults  []*history.Fault
 
 	ordersByKey      map[history.Digest]*orderState
 	unvalidatedNames map[history.Digest]bool // of the orders with a wrong challenge response
@@ -51,9 +60,30 @@ type checker struct {
 	cosignings       []cosigning
 }
 
-// partition is the state of one history file, within which account numbers and order URLs are unique.
+func newResults(keys *keySet) results {
+	return results{
+		summary: newSummary(keys), ordersByKey: map[history.Digest]*orderState{}, unvalidatedNames: map[history.Digest]bool{},
+		cosignedSubtrees: map[subtree]bool{}, usedSubtrees: map[subtree]int64{}, sealTimestamps: map[subtree]int64{},
+	}
+}
+
+func (r *results) add(other *results) {
+	r.summary.Partitions = append(r.summary.Partitions, other.summary.Partitions...)
+	r.summary.addFindings(other.summary)
+	r.faults = append(r.faults, other.faults...)
+	r.cosignings = append(r.cosignings, other.cosignings...)
+	maps.Copy(r.ordersByKey, other.ordersByKey)
+	maps.Copy(r.unvalidatedNames, other.unvalidatedNames)
+	maps.Copy(r.cosignedSubtrees, other.cosignedSubtrees)
+	maps.Copy(r.sealTimestamps, other.sealTimestamps)
+	for used, certificateCount := range other.usedSubtrees {
+		r.usedSubtrees[used] += certificateCount
+	}
+}
+
+// partition is the state of one history file, within which account numbers and order URLs are unique. It has its own results.
 type partition struct {
-	*checker
+	checker
 	name        string
 	ordersByURL map[history.Digest]*orderState
 	accounts    map[uint64]*accountState
@@ -69,19 +99,21 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{
-		config: &config, summary: newSummary(keys), keys: keys,
-		ordersByKey: map[history.Digest]*orderState{}, unvalidatedNames: map[history.Digest]bool{},
-		cosignedSubtrees: map[subtree]bool{}, usedSubtrees: map[subtree]int64{}, sealTimestamps: map[subtree]int64{},
-	}
+	c := &checker{config: &config, keys: keys, results: newResults(keys)}
 	if err := c.openLogs(ctx); err != nil {
 		return nil, err
 	}
-	for _, path := range paths {
-		c.timeline = c.buildTimeline()
-		if err := c.checkFile(ctx, path); err != nil {
+	// The other records are evaluated against the faults.
+	faultsPath := filepath.Join(config.History, history.FaultPartition+history.Extension)
+	if index := slices.Index(paths, faultsPath); index >= 0 {
+		if err := c.checkFiles(ctx, faultsPath); err != nil {
 			return nil, err
 		}
+		paths = slices.Delete(paths, index, index+1)
+	}
+	c.timeline = c.buildTimeline()
+	if err := c.checkFiles(ctx, paths...); err != nil {
+		return nil, err
 	}
 	for _, log := range c.logs {
 		c.scanCopies(ctx, log)
@@ -93,7 +125,6 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	return c.summary, ctx.Err()
 }
 
-// listHistoryFiles returns the faults' file first, because the other records are evaluated against it.
 func listHistoryFiles(directory string) ([]string, error) {
 	if directory == "" {
 		return nil, nil
@@ -102,20 +133,39 @@ func listHistoryFiles(directory string) ([]string, error) {
 	if err != nil || len(paths) == 0 {
 		return nil, fmt.Errorf("--history: %s has no file named *%s", directory, history.Extension)
 	}
-	if index := slices.Index(paths, filepath.Join(directory, history.FaultPartition+history.Extension)); index > 0 {
-		paths[0], paths[index] = paths[index], paths[0]
-	}
 	return paths, nil
 }
 
-func (c *checker) checkFile(ctx context.Context, path string) error {
-	p := partition{
-		checker: c, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
-		ordersByURL: map[history.Digest]*orderState{}, accounts: map[uint64]*accountState{},
+// checkFiles reads the files concurrently, and adds their results in the order of paths.
+func (c *checker) checkFiles(ctx context.Context, paths ...string) error {
+	fileResults := make([]results, len(paths))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, path := range paths {
+		p := &partition{
+			checker: *c, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
+			ordersByURL: map[history.Digest]*orderState{}, accounts: map[uint64]*accountState{},
+		}
+		p.results = newResults(c.keys)
+		group.Go(func() error {
+			defer func() { fileResults[index] = p.results }()
+			return p.checkFile(ctx, path)
+		})
 	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range fileResults {
+		c.add(&fileResults[index])
+		fileResults[index] = results{}
+	}
+	return nil
+}
+
+func (p *partition) checkFile(ctx context.Context, path string) error {
 	// Every machine needs the faults, so only the other files must be checked exactly once.
 	if p.name != history.FaultPartition {
-		c.summary.Partitions = append(c.summary.Partitions, p.name)
+		p.summary.Partitions = []string{p.name}
 	}
 	for record, err := range history.ReadFile(path) {
 		if err != nil {
@@ -133,11 +183,11 @@ func (c *checker) checkFile(ctx context.Context, path string) error {
 		case record.Nonce != nil:
 			p.checkNonceProbe(record.Nonce)
 		case record.Certificate != nil:
-			c.checkCertificate(record.Certificate)
+			p.checkCertificate(record.Certificate)
 		case record.Mirror != nil:
-			c.checkMirrorExchange(record.Mirror)
+			p.checkMirrorExchange(record.Mirror)
 		case record.Fault != nil:
-			c.faults = append(c.faults, record.Fault)
+			p.faults = append(p.faults, record.Fault)
 		}
 	}
 	return nil

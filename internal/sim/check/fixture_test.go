@@ -36,7 +36,7 @@ const (
 // fixture is a correct run with a case of every promise, made with the product's encoders. A test changes it, and then
 // calls runCheck.
 type fixture struct {
-	t       *testing.T
+	t       testing.TB
 	ca      *testlog.CA
 	log     *testlog.Log
 	readers []*testlog.Server
@@ -51,7 +51,7 @@ type fixture struct {
 	faults       []history.Record
 }
 
-func newFixture(t *testing.T, scheme mtc.Scheme) *fixture {
+func newFixture(t testing.TB, scheme mtc.Scheme) *fixture {
 	f := &fixture{t: t, ca: testlog.NewCA(t, scheme)}
 	f.log = f.ca.NewLog(1)
 	for index := range logSize {

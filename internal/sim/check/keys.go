@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"filippo.io/torchwood"
 	"golang.org/x/crypto/cryptobyte"
@@ -41,6 +42,8 @@ type cosigner struct {
 	name          string
 	keyHash       uint32
 	verifyMessage func(message, signature []byte) bool
+	// verified has the hashes of the messages and signatures that verifySubtree has accepted. Every generator records each round.
+	verified sync.Map
 }
 
 func loadKeySet(path string) (*keySet, error) {
@@ -161,7 +164,16 @@ func (c *cosigner) verifySubtree(timestamp uint64, signed subtree, hash tlog.Has
 	builder.AddUint64(uint64(signed.end))
 	builder.AddBytes(hash[:])
 	message, err := builder.Bytes()
-	return err == nil && c.verifyMessage(message, signature)
+	if err != nil {
+		return false
+	}
+	digest := sha256.Sum256(append(message, signature...))
+	_, isValid := c.verified.Load(digest)
+	if !isValid && c.verifyMessage(message, signature) {
+		c.verified.Store(digest, nil)
+		return true
+	}
+	return isValid
 }
 
 // Verifier implements note.Verifiers.

@@ -30,7 +30,7 @@ type finalLog struct {
 	// tree is the largest that a source serves. hashReaders read it from each source that serves it.
 	tree        tlog.Tree
 	hashReaders []tlog.HashReader
-	hashes      map[subtree]tlog.Hash // memoizes hashFinalSubtree
+	hashes      sync.Map // subtree to tlog.Hash; memoizes hashFinalSubtree
 	landmarks   []landmark
 	summary     *LogSummary
 }
@@ -63,7 +63,7 @@ func (c *checker) openLogs(ctx context.Context) error {
 
 func (c *checker) newFinalLog(number uint16) (*finalLog, error) {
 	log := &finalLog{
-		number: number, origin: c.keys.formatOrigin(number), hashes: map[subtree]tlog.Hash{},
+		number: number, origin: c.keys.formatOrigin(number),
 		summary: &LogSummary{MirrorSizes: map[string]int64{}},
 	}
 	client := newHTTPClient()
@@ -144,8 +144,8 @@ func (c *checker) hashFinalSubtree(requested subtree) (hash tlog.Hash, err error
 	if log == nil {
 		return hash, fmt.Errorf("no reader or mirror serves the log %s", requested.origin)
 	}
-	if hash, found := log.hashes[requested]; found {
-		return hash, nil
+	if hash, found := log.hashes.Load(requested); found {
+		return hash.(tlog.Hash), nil
 	}
 	if requested.end > log.tree.N || !torchwood.ValidSubtree(requested.start, requested.end) {
 		return hash, fmt.Errorf("%v is not a subtree of the final log of size %d", requested, log.tree.N)
@@ -153,7 +153,7 @@ func (c *checker) hashFinalSubtree(requested subtree) (hash tlog.Hash, err error
 	err = fmt.Errorf("no reader or mirror serves size %d of %s any longer", log.tree.N, log.origin)
 	for _, reader := range log.hashReaders {
 		if hash, err = torchwood.SubtreeHash(requested.start, requested.end, reader); err == nil {
-			log.hashes[requested] = hash
+			log.hashes.Store(requested, hash)
 			break
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
@@ -29,6 +30,9 @@ type rangeResult struct {
 	leafCount      int64
 	leaves         []leaf
 	latestNotAfter map[int]int64 // by index in finalLog.landmarks
+	// validity is that of the last entry, which most of its successors share, and notBefore and notAfter are its times.
+	validity            string
+	notBefore, notAfter time.Time
 }
 
 // scanCopies reads all entries of the selected sources. It matches the first complete copy with the orders, and if no
@@ -113,24 +117,22 @@ func (c *checker) visitEntry(log *finalLog, index int64, encoded []byte, result 
 		return err
 	}
 	result.leafCount++
-	if landmarkIndex := log.findLandmark(index); landmarkIndex < len(log.landmarks) {
-		_, notAfter, err := parsed.parseValidity()
-		if err != nil {
+	if result.validity == "" || result.validity != string(parsed.validity) {
+		if result.notBefore, result.notAfter, err = parsed.parseValidity(); err != nil {
 			return err
 		}
-		result.latestNotAfter[landmarkIndex] = max(result.latestNotAfter[landmarkIndex], notAfter.Unix())
+		result.validity = string(parsed.validity)
+	}
+	if landmarkIndex := log.findLandmark(index); landmarkIndex < len(log.landmarks) {
+		result.latestNotAfter[landmarkIndex] = max(result.latestNotAfter[landmarkIndex], result.notAfter.Unix())
 	}
 	isOrdered := c.ordersByKey[parsed.key] != nil
 	if !isOrdered && len(c.unvalidatedNames) == 0 {
 		return nil
 	}
 	if names := parsed.computeNamesDigest(); isOrdered || c.unvalidatedNames[names] {
-		notBefore, _, err := parsed.parseValidity()
-		if err != nil {
-			return err
-		}
 		hash := tlog.RecordHash(encoded)
-		result.leaves = append(result.leaves, leaf{newSerial(log.number, index), parsed.key, names, leafHashPrefix(hash[:]), history.Time(notBefore.UnixMicro())})
+		result.leaves = append(result.leaves, leaf{newSerial(log.number, index), parsed.key, names, leafHashPrefix(hash[:]), history.Time(result.notBefore.UnixMicro())})
 	}
 	return nil
 }

@@ -114,6 +114,11 @@ func (s *Summary) Merge(other *Summary) error {
 		}
 		s.Logs[number].merge(added)
 	}
+	s.addFindings(other)
+	return nil
+}
+
+func (s *Summary) addFindings(other *Summary) {
 	for promise, added := range other.Findings {
 		finding := s.getFinding(promise)
 		finding.Checked += added.Checked
@@ -121,7 +126,6 @@ func (s *Summary) Merge(other *Summary) error {
 		finding.Examples = append(finding.Examples, added.Examples...)
 		finding.Examples = finding.Examples[:min(len(finding.Examples), maxExampleCount)]
 	}
-	return nil
 }
 
 func (l *LogSummary) merge(other *LogSummary) {
