@@ -77,6 +77,7 @@ simulate: build ## Run SEEDS seeds of the deterministic simulation, with a tenth
 	bin/mtca-sim simulate --seed 1000000000 --count $$(($(SEEDS) / 10))
 	bin/mtca-sim simulate --seed 2000000000 --count $$(($(SEEDS) / 2))
 	bin/mtca-sim simulate --seed 3000000000 --count $$(($(SEEDS) / 10))
+	$(GO) test ./internal/sim/simulation -run TestPausedS -pause-stride 1
 
 lint: ## Run go vet and golangci-lint.
 	$(GO) vet ./...

@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
@@ -84,16 +88,61 @@ func TestEveryAcknowledgmentSurvivesMixedDisksAndALateArchive(t *testing.T) {
 	r.requireSameLog()
 }
 
+// pauseLeaders stops the leaders of groups while they wait for the nodes with roles. That is in the middle of a step: their
+// last messages arrive only after the returned function has resumed those nodes.
+func (r *rollbackRun) pauseLeaders(groups []string, roles []config.Role) (leaders []string, resumeOthers func()) {
+	for _, group := range groups {
+		leaders = append(leaders, r.WaitForLeader(group))
+	}
+	others := slices.DeleteFunc(r.ListNames(roles...), func(name string) bool { return slices.Contains(leaders, name) })
+	r.SignalNodes(syscall.SIGSTOP, others...)
+	time.Sleep(300 * time.Millisecond)
+	r.SignalNodes(syscall.SIGSTOP, leaders...)
+	return leaders, func() { r.SignalNodes(syscall.SIGCONT, others...) }
+}
+
+// listAwaitedRoles returns what a leader waits for after a write of its log, during an append to the archive, before a
+// signature, and after one. The simulation covers every such point.
+func listAwaitedRoles() [][]config.Role {
+	return [][]config.Role{{config.RoleSequencer, config.RoleShard}, {config.RoleWALArchive}, {config.RoleReader, config.RoleMirror}, {config.RoleMirror}}
+}
+
 func TestPausedLeadersResumeAfterARollbackOfTheirGroups(t *testing.T) {
 	t.Parallel()
 	r := startRollbackRun(t, "--replicas", "5")
 	backup := r.copyNodes(r.statefulNames...)
 	r.recordLandmark()
-	leaders := []string{r.WaitForLeader("sequencer"), r.WaitForLeader("shard-1")}
-	r.SignalNodes(syscall.SIGSTOP, leaders...)
-	r.restoreNodes(slices.DeleteFunc(r.statefulNames, func(name string) bool { return slices.Contains(leaders, name) }), backup, emptyDisk)
-	r.waitForProgress()
-	r.SignalNodes(syscall.SIGCONT, leaders...)
+	for _, roles := range listAwaitedRoles() {
+		leaders, resumeOthers := r.pauseLeaders(archivedGroups, roles)
+		names := slices.DeleteFunc(slices.Clone(r.statefulNames), func(name string) bool { return slices.Contains(leaders, name) })
+		r.restoreNodes(names, backup, emptyDisk)
+		resumeOthers()
+		r.waitForProgress()
+		r.SignalNodes(syscall.SIGCONT, leaders...)
+		r.WaitUntilReady()
+	}
+	r.requireSameLog()
+}
+
+func TestPausedSequencerLeaderResumesAfterRecover(t *testing.T) {
+	t.Parallel()
+	r := startRollbackRun(t)
+	backup := r.copyNodes(r.statefulNames...)
+	for _, roles := range listAwaitedRoles()[1:] {
+		leaders, resumeOthers := r.pauseLeaders([]string{"sequencer"}, roles)
+		followers := slices.DeleteFunc(r.ListNames(config.RoleSequencer), func(name string) bool { return name == leaders[0] })
+		r.restoreNodes(followers, backup, emptyDisk)
+		resumeOthers()
+		var commands errgroup.Group
+		for _, name := range followers {
+			waitUntilAnswering(t, r.Cluster, name)
+			commands.Go(exec.CommandContext(t.Context(), r.Program, "admin", "recover", "--yes", "--config", r.GetNode(name).ConfigFile).Run)
+		}
+		testutil.RequireNoError(t, commands.Wait())
+		r.waitForProgress()
+		r.SignalNodes(syscall.SIGCONT, leaders...)
+		r.WaitUntilReady()
+	}
 	r.requireSameLog()
 }
 

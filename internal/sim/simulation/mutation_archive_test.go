@@ -17,6 +17,11 @@ func listArchiveMutations() []mutation {
 			raftTests, "TestNothingIsAppliedBefore", "has applied",
 		},
 		{"reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", raftTests, "TestReadOfAnOvertakenGroup", "error = <nil>"},
+		{"paused shard leader reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", ".", "TestPausedShardLeader", "stale account"},
+		{
+			"paused sequencer leader applies without the archive", "raftgroup/release.go", "max(suspendedIndex, s.archiver.archivedIndex)",
+			"max(suspendedIndex, s.getCommitIndex())", ".", "TestPausedSequencerLeader", " violated",
+		},
 		{"no replay at the start", "raftgroup/replay.go", "if s.config.Archive == nil || summary.highest", "if true || summary.highest", raftTests, "TestGroupReturnsFromItsArchive", "timeout of"},
 		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "lacks a committed command"},
 		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "lacks a committed command"},

@@ -140,6 +140,10 @@ type rollbackRun struct {
 func startRollbackRun(c *cluster, hasArchive bool) *rollbackRun {
 	selected := drawShape(c.Random)
 	selected.hasArchive = hasArchive
+	return startShapedRollbackRun(c, selected)
+}
+
+func startShapedRollbackRun(c *cluster, selected shape) *rollbackRun {
 	selected.shardReplicaCount, selected.trustsClocks = 0, true
 	selected.laterLogCount, selected.readerNames = mtc.DefaultMaxLogNumber-1, []string{rollbackReaderName}
 	r := &rollbackRun{rollbackAuditor: startRollbackAuditor(c, selected), startTimes: make(map[*simenv.Machine]time.Duration)}
