@@ -25,7 +25,7 @@ func (r *Runner) WatchStalls(ctx context.Context, report func(stalled bool)) {
 		if failedCheckCount == 0 {
 			r.Post(func() {}) // An idle loop makes progress too.
 		}
-		if timeutil.Sleep(ctx, stallCheckInterval) != nil {
+		if timeutil.Sleep(ctx, timeutil.UntilTick(stallCheckInterval)) != nil {
 			return
 		}
 		if r.progressed.Swap(false) {

@@ -148,6 +148,9 @@ func newNode(configPath string) (*node, error) {
 	n.internalServer.SetAuthorizer(n.authorizeClient)
 	n.peers.newHooks, n.effectiveConfig = n.newPeerHooks, settings
 	n.peers.dialer = rpc.NewDialer(n.newInternalTLSConfig)
+	if settings.Role == config.RoleFrontend {
+		n.peers.dialer.EnableBatchPeriod()
+	}
 	return n, nil
 }
 

@@ -28,6 +28,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		TunePebble: n.tunePebble, Archive: n.walArchive,
 	}
 	if n.config.Role == config.RoleShard {
+		built.GetBatchDelay = n.internalServer.GetBatchDelay
 		built.DependencyName = "the sequencer"
 		built.ListDependency = func() []rpc.Caller {
 			return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleSequencer))
@@ -47,7 +48,7 @@ func (n *node) tunePebble(options *pebble.Options) {
 
 // probeReplicas shows all replicas of roles that this node reaches them.
 func (n *node) probeReplicas(roles ...config.Role) {
-	prober := &raftgroup.Prober{Loop: n.loop, Client: n.config.Name, ListReplicas: func() (replicas []rpc.Caller) {
+	prober := &raftgroup.Prober{Loop: n.loop, Client: n.config.Name, IsAligned: true, ListReplicas: func() (replicas []rpc.Caller) {
 		for _, role := range roles {
 			replicas = append(replicas, n.getCallers(n.currentConfig.Load().Cluster.ListRole(role))...)
 		}

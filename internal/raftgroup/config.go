@@ -134,6 +134,9 @@ type Config struct {
 	// 100 ms later, which halves the messages per entry. It is off for a state machine that waits
 	// for followers to apply, as the sequencer does (journal/raft-write-path.md).
 	DeferCommitNotices bool
+	// GetBatchDelay, unless it is nil or returns 0, replaces the linger. It is rpc.Server.GetBatchDelay, by which one
+	// entry has the requests that all frontends send in one batch period.
+	GetBatchDelay func() time.Duration
 	// TunePebble, unless it is nil, adjusts the options of the state database.
 	TunePebble func(*pebble.Options)
 	Limits     Limits

@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -64,6 +65,8 @@ type Prober struct {
 	Client string
 	// ListReplicas returns all replicas of the groups that the node calls.
 	ListReplicas func() []rpc.Caller
+	// IsAligned starts the rounds at multiples of ProbeInterval on the wall clock, so that a replica wakes once for all clients.
+	IsAligned bool
 
 	// onRound, unless it is nil, receives the outcome of each round.
 	onRound func(hasLeader bool)
@@ -79,7 +82,11 @@ func (p *Prober) Start() {
 
 // startRound probes all replicas at once, so that they notice the end of this node at the same time.
 func (p *Prober) startRound() {
-	p.Loop.After(p.interval, p.startRound)
+	delay := p.interval
+	if p.IsAligned {
+		delay += timeutil.UntilMultiple(time.Duration(p.Loop.Now().UnixNano()), ProbeInterval) - ProbeInterval
+	}
+	p.Loop.After(delay, p.startRound)
 	replicas := p.ListReplicas()
 	awaitedCount, hasLeader, interval := len(replicas), false, idleProbeInterval
 	countReply := func(reply *probeReply, err error) {

@@ -96,12 +96,21 @@ func (s *session) admitRequest() error {
 		queue.flushScheduled = false
 		s.flushProposals()
 	}
-	if delay := queue.nextFlushTime - s.config.Loop.Monotonic(); delay > 0 {
+	if delay := s.getFlushDelay(); delay > 0 {
 		s.after(delay, flush)
 	} else {
 		s.post(flush)
 	}
 	return nil
+}
+
+func (s *session) getFlushDelay() time.Duration {
+	if s.config.GetBatchDelay != nil {
+		if delay := s.config.GetBatchDelay(); delay > 0 {
+			return delay
+		}
+	}
+	return s.proposals.nextFlushTime - s.config.Loop.Monotonic()
 }
 
 // flushProposals turns the open requests into one Raft entry or, without commands, one ReadIndex.

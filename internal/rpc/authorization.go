@@ -3,11 +3,6 @@ package rpc
 import (
 	"crypto/x509"
 	"errors"
-	"fmt"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
 
 // Authorizer returns an error unless the holder of a chain, which TLS has verified, may be a peer now. TLS checks a
@@ -22,26 +17,23 @@ type NotMemberError string
 
 func (e NotMemberError) Error() string { return string(e) }
 
-// GRPCStatus gives the error a code that nothing else on a stream has.
-func (e NotMemberError) GRPCStatus() *status.Status {
-	return status.New(codes.PermissionDenied, string(e))
-}
-
-// decodeStreamError reverses GRPCStatus.
-func decodeStreamError(err error) error {
-	switch received := status.Convert(err); received.Code() {
-	case codes.PermissionDenied:
-		return NotMemberError(received.Message())
-	case codes.Unimplemented:
-		return fmt.Errorf("the peer runs an earlier version of mtca, without the protocol %s", serviceName)
+// encodeClosure returns the last record of a connection that the server ends for cause.
+func encodeClosure(cause error) record {
+	if errors.As(cause, new(NotMemberError)) {
+		return record{allCallsID, tagNotMember, []byte(cause.Error())}
 	}
-	return err
+	return record{allCallsID, tagClosed, []byte(cause.Error())}
 }
 
-// rejectOtherVersion ends the stream of a client with another serviceName. That client shows the error in its status.
-func rejectOtherVersion(_ any, stream grpc.ServerStream) error {
-	method, _ := grpc.MethodFromServerStream(stream)
-	return NotMemberError(fmt.Sprintf("the cluster runs another version of mtca: it has the protocol %s, and this node calls %.100q", serviceName, method))
+// decodeClosure reverses encodeClosure. It returns nil for any other reply.
+func decodeClosure(reply record) error {
+	switch reply.tag {
+	case tagNotMember:
+		return NotMemberError(reply.payload)
+	case tagClosed:
+		return errors.New(string(reply.payload))
+	}
+	return nil
 }
 
 // PeerHooks connects a Client to the membership of the cluster.

@@ -4,87 +4,88 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/mem"
 )
 
 const (
-	// lingerPerRecordRate is the interval between the frames of a stream for each record per
-	// second that the process sends. A lightly loaded node therefore adds no delay, and a busy
-	// one amortizes each frame over many records.
-	lingerPerRecordRate = 500 * time.Nanosecond
-	maxLinger           = 10 * time.Millisecond
-	rateWindow          = 250 * time.Millisecond
-	// Frames of this size gain nothing from lingering.
+	// Frames of this size gain nothing from waiting.
 	fullFrameBytes = 256 << 10
 	// A payload of this size joins a frame by reference, because its sender is often an event loop.
 	minReferencedBytes = 64 << 10
 )
 
-// pacer derives the linger time from the record rate of the streams that share it.
-type pacer struct {
-	mutex       sync.Mutex
-	windowStart time.Time
-	recordCount int
-	linger      time.Duration
+// frame is the concatenation of parts and tail. It starts with space for its header.
+type frame struct {
+	parts [][]byte
+	tail  []byte
+	// byteCount is the size of the records.
+	byteCount, recordCount int
 }
 
-// countFrame records a frame and returns how long its stream waits before the next one.
-func (p *pacer) countFrame(recordCount int) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.recordCount += recordCount
-	if elapsed := time.Since(p.windowStart); elapsed >= rateWindow {
-		rate := float64(p.recordCount) / elapsed.Seconds()
-		p.linger = min(time.Duration(rate)*lingerPerRecordRate, maxLinger)
-		p.windowStart, p.recordCount = time.Now(), 0
+func newFrame() frame { return frame{tail: make([]byte, frameHeaderSize)} }
+
+func (f *frame) addRecord(r record) {
+	if len(r.payload) >= minReferencedBytes {
+		f.parts, f.tail = append(f.parts, appendRecordHeader(f.tail, r), r.payload), nil
+	} else {
+		f.tail = appendRecord(f.tail, r)
 	}
-	return p.linger
+	f.byteCount += recordHeaderSize + len(r.payload)
+	f.recordCount++
 }
 
-// batcher collects the records of one direction of a stream into frames.
+// reset removes all records. It keeps the buffer, unless that is unusually large.
+func (f *frame) reset() {
+	if len(f.parts) > 0 || cap(f.tail) > 2*fullFrameBytes {
+		*f = newFrame()
+	} else {
+		*f = frame{tail: f.tail[:frameHeaderSize]}
+	}
+}
+
+// batcher collects the records of one direction of a connection into frames.
 type batcher struct {
-	pacer *pacer
+	// Frames are sent framesPerPeriod times in each batch period, or at once if getPeriod returns 0.
+	getPeriod       func() time.Duration
+	framesPerPeriod time.Duration
+	// Either wake or timer starts the transmission of next.
 	wake  chan struct{}
+	timer *time.Timer
 
 	mutex sync.Mutex
-	// The next frame is the concatenation of parts and tail, and has byteCount bytes.
-	parts       mem.BufferSlice
-	tail        []byte
-	byteCount   int
-	recordCount int
-	sizeHint    int // the size of the previous frame's tail
+	next  frame
 }
 
-func newBatcher(pacer *pacer) *batcher {
-	return &batcher{pacer: pacer, wake: make(chan struct{}, 1)}
+func newBatcher(getPeriod func() time.Duration, framesPerPeriod time.Duration) *batcher {
+	timer := time.NewTimer(0)
+	timer.Stop()
+	return &batcher{getPeriod: getPeriod, framesPerPeriod: framesPerPeriod, wake: make(chan struct{}, 1), timer: timer, next: newFrame()}
 }
 
 // add queues r, whose payload must not change afterwards, and reports whether there was room for it.
 func (b *batcher) add(r record) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	size := recordHeaderSize + len(r.payload)
-	if b.byteCount+size > maxQueuedBytes {
+	if b.next.byteCount+recordHeaderSize+len(r.payload) > maxQueuedBytes {
 		return false
 	}
-	if b.recordCount == 0 {
+	b.next.addRecord(r)
+	if b.next.byteCount >= fullFrameBytes {
 		b.flush()
+	} else if b.next.recordCount == 1 {
+		b.scheduleFrame()
 	}
-	if len(r.payload) >= minReferencedBytes {
-		b.parts, b.tail = append(b.parts, mem.SliceBuffer(appendRecordHeader(b.tail, r)), mem.SliceBuffer(r.payload)), nil
-	} else {
-		if b.recordCount == 0 {
-			b.tail = make([]byte, 0, max(b.sizeHint+b.sizeHint/4, size))
-		}
-		b.tail = appendRecord(b.tail, r)
-	}
-	b.byteCount += size
-	b.recordCount++
 	return true
 }
 
-// flush causes a frame to be sent, even an empty one.
+func (b *batcher) scheduleFrame() {
+	if period := b.getPeriod(); period > 0 {
+		b.timer.Reset(computeDelay(period/b.framesPerPeriod, 0))
+	} else {
+		b.flush()
+	}
+}
+
+// flush causes a frame to be sent without delay, even an empty one.
 func (b *batcher) flush() {
 	select {
 	case b.wake <- struct{}{}:
@@ -92,23 +93,33 @@ func (b *batcher) flush() {
 	}
 }
 
-// run sends frames until ctx ends or send fails. It passes ownership of each frame to send.
-func (b *batcher) run(ctx context.Context, send func(frame any) error) error {
+// run sends frames until ctx ends or send fails. send must not keep its frame.
+func (b *batcher) run(ctx context.Context, send func(*frame) error) error {
+	current := newFrame()
 	for {
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
 		case <-b.wake:
+		case <-b.timer.C:
 		}
-		b.mutex.Lock()
-		frame, byteCount, recordCount := append(b.parts, mem.SliceBuffer(b.tail)), b.byteCount, b.recordCount
-		b.parts, b.tail, b.byteCount, b.recordCount, b.sizeHint = nil, nil, 0, 0, min(len(b.tail), fullFrameBytes)
-		b.mutex.Unlock()
-		if err := send(frame); err != nil {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		b.exchangeFrame(&current)
+		if err := send(&current); err != nil {
 			return err
 		}
-		if linger := b.pacer.countFrame(recordCount); linger >= time.Millisecond && byteCount < fullFrameBytes {
-			time.Sleep(linger)
-		}
+		current.reset()
 	}
+}
+
+// exchangeFrame exchanges the queued records with an empty frame, and withdraws the signals that concern them.
+func (b *batcher) exchangeFrame(empty *frame) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.timer.Stop()
+	if len(b.wake) > 0 {
+		<-b.wake
+	}
+	*empty, b.next = b.next, *empty
 }

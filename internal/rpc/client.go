@@ -15,10 +15,10 @@ import (
 // reconnectInterval is the least time between the starts of two connection attempts.
 const reconnectInterval = 200 * time.Millisecond
 
-// Dialer creates the clients of one process, which adapt their batching to their total load.
+// Dialer creates the clients of one process.
 type Dialer struct {
 	getTLSConfig func() *tls.Config
-	pacer        pacer
+	pacer        *pacer // nil unless EnableBatchPeriod was called
 	hosts        hostdial.Dialer
 }
 
@@ -27,6 +27,10 @@ type Dialer struct {
 func NewDialer(getTLSConfig func() *tls.Config) *Dialer {
 	return &Dialer{getTLSConfig: getTLSConfig, hosts: hostdial.Dialer{Timeout: dialTimeout}}
 }
+
+// EnableBatchPeriod makes all clients send at the same instants while the process is busy. It must precede Dial. It is
+// for a node whose calls are independent of each other; the messages of the others already carry batches.
+func (d *Dialer) EnableBatchPeriod() { d.pacer = newPacer() }
 
 // Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
 // at once with ErrUnavailable until the node answers again.

@@ -1,57 +1,99 @@
 package rpc
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
-	"sync/atomic"
+	"strings"
 	"time"
-
-	"google.golang.org/grpc/credentials"
 )
 
-// observedConn reports every read, so that a large frame on a slow link counts as progress.
-type observedConn struct {
-	net.Conn
-	onRead func(byteCount int)
+// The application protocols of TLS (RFC 7301). Nodes with different versions in protocolName exchange no message. They
+// agree on versionlessProtocol, so that the server can state the reason on an authenticated connection.
+const protocolName, versionlessProtocol = "mtca.v3", "mtca"
+
+// connection carries frames over TLS. One goroutine may read from secured while another calls writeFrame.
+type connection struct {
+	secured *tls.Conn
+	socket  *bufferedSocket
 }
 
-func (c observedConn) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
-	if size > 0 {
-		c.onRead(size)
+// newConnection follows the handshake, so that a peer without a certificate causes no large allocation.
+func newConnection(secured *tls.Conn, socket *bufferedSocket) *connection {
+	socket.enableReadBuffer()
+	return &connection{secured, socket}
+}
+
+func adaptConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.MinVersion, config.NextProtos = tls.VersionTLS13, []string{protocolName, versionlessProtocol}
+	config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = true, true
+	return config
+}
+
+func adaptServerConfig(config *tls.Config) *tls.Config {
+	adapted := adaptConfig(config)
+	if config.GetConfigForClient != nil {
+		adapted.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			selected, err := config.GetConfigForClient(hello)
+			if selected == nil {
+				return nil, err
+			}
+			return adaptConfig(selected), err
+		}
 	}
-	return size, err
+	return adapted
 }
 
-// observingCredentials makes the AuthInfo of each accepted connection a *serverConnection.
-type observingCredentials struct {
-	credentials.TransportCredentials
-}
+var errEarlierVersion = errors.New("the peer runs an earlier version of mtca, without the protocol " + protocolName)
 
-func (c observingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection := &serverConnection{startTime: time.Now()}
-	secured, info, err := c.TransportCredentials.ServerHandshake(observedConn{raw, connection.acknowledgeRead})
-	if err != nil {
-		return nil, nil, err
+// handshakeAsClient calls onRead with the size of each read, so that a large frame on a slow link counts as progress.
+func handshakeAsClient(raw net.Conn, address string, config *tls.Config, onRead func(byteCount int)) (*connection, error) {
+	config = adaptConfig(config)
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dialer has accepted address.
 	}
-	connection.TLSInfo = info.(credentials.TLSInfo)
-	return secured, connection, nil
-}
-
-// serverConnection shows a client that its bytes arrive. The client's probe cannot, while it is
-// queued behind a large request.
-type serverConnection struct {
-	credentials.TLSInfo
-	startTime time.Time
-	replies   atomic.Pointer[batcher] // nil before the stream starts
-	// unansweredSince is the time from startTime to the first read after the last frame sent, or 0.
-	unansweredSince atomic.Int64
-}
-
-func (c *serverConnection) acknowledgeRead(int) {
-	now, replies := time.Since(c.startTime), c.replies.Load()
-	if since := time.Duration(c.unansweredSince.Load()); since == 0 {
-		c.unansweredSince.Store(int64(now))
-	} else if replies != nil && now-since > probeAfterChecks*checkInterval {
-		replies.flush()
+	socket := newBufferedSocket(raw, onRead)
+	secured := tls.Client(socket, config)
+	switch err := secured.Handshake(); { //nolint:noctx // The session closes raw when it ends.
+	case err == nil:
+		return newConnection(secured, socket), nil
+	case strings.Contains(err.Error(), "no application protocol"): // crypto/tls exports no type for a received alert.
+		return nil, errEarlierVersion
+	default:
+		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
+}
+
+// handshakeAsServer calls onRead like handshakeAsClient.
+func handshakeAsServer(ctx context.Context, raw net.Conn, config *tls.Config, onRead func(byteCount int)) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket := newBufferedSocket(raw, onRead)
+	secured := tls.Server(socket, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	return newConnection(secured, socket), nil
+}
+
+// writeFrame sends f with the sender's batch period.
+func (c *connection) writeFrame(f *frame, period time.Duration) error {
+	if len(f.parts) > 0 {
+		putFrameHeader(f.parts[0], f.byteCount, period)
+	} else {
+		putFrameHeader(f.tail, f.byteCount, period)
+	}
+	c.socket.startBuffering()
+	for _, part := range f.parts {
+		if _, err := c.secured.Write(part); err != nil {
+			return err
+		}
+	}
+	if _, err := c.secured.Write(f.tail); err != nil {
+		return err
+	}
+	return c.socket.flush()
 }

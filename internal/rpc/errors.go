@@ -44,6 +44,9 @@ const (
 	tagUnavailable
 	tagOverloaded
 	tagNotLeader
+	// tagClosed and tagNotMember have allCallsID and end the connection. The latter carries a NotMemberError.
+	tagClosed
+	tagNotMember
 )
 
 func encodeReply(id uint64, payload []byte, err error) record {

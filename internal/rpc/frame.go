@@ -3,34 +3,30 @@ package rpc
 import (
 	"encoding/binary"
 	"fmt"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
+	"io"
+	"time"
 )
 
+// Each direction of a connection is a sequence of frames. A frame has a header and a sequence of records:
+//
+//	frame header:  uint32 size of the records, uint8 batch period of the sender in milliseconds
+//	record header: uint64 id, uint16 tag, uint32 size of the payload
+//
+// The server sends the first frame. It is empty if the server accepts the client.
 const (
-	// maxQueuedBytes bounds the unsent records of one stream, and so also one message.
-	maxQueuedBytes = 64 << 20
-	// windowBytes is the flow control window. A static one saves gRPC's estimation pings.
-	windowBytes = 16 << 20
-
-	// serviceName holds the protocol version. Nodes with different ones exchange no message.
-	serviceName = "mtca.v3.Node"
-	streamName  = "Exchange"
-
+	frameHeaderSize  = 4 + 1
 	recordHeaderSize = 8 + 2 + 4
+
+	// maxQueuedBytes bounds the unsent records of one direction, and so also a frame and a message.
+	maxQueuedBytes = 64 << 20
 
 	// methodProbe is a one-way request that the server answers with a frame to show that it is alive.
 	methodProbe = 0
-	// allCallsID marks a reply that fails every pending call of its stream. Its payload is the cause.
+	// allCallsID marks a reply that fails every pending call of its connection. Its payload is the cause.
 	allCallsID = 0
 )
 
-func describeStream(handler grpc.StreamHandler) grpc.StreamDesc {
-	return grpc.StreamDesc{StreamName: streamName, Handler: handler, ServerStreams: true, ClientStreams: true}
-}
-
-// record is one request or reply. A frame, the gRPC message, is a sequence of records.
+// record is one request or reply.
 type record struct {
 	id      uint64 // 0 in a one-way request
 	tag     uint16 // the method of a request, or the outcome of a reply
@@ -64,29 +60,30 @@ func visitRecords(frame []byte, visit func(record)) error {
 	return nil
 }
 
-// receiveRecords calls visit with the records of each frame until the stream fails.
-func receiveRecords(receive func(frame any) error, visit func(record)) error {
-	for {
-		var frame []byte
-		if err := receive(&frame); err != nil {
-			return err
-		}
-		if err := visitRecords(frame, visit); err != nil {
-			return err
-		}
+// putFrameHeader fills the first frameHeaderSize bytes of frame.
+func putFrameHeader(frame []byte, byteCount int, period time.Duration) {
+	binary.BigEndian.PutUint32(frame, uint32(byteCount))
+	frame[4] = byte(period / time.Millisecond)
+}
+
+// frameReader reads the frames of one connection.
+type frameReader struct {
+	source io.Reader
+	header [frameHeaderSize]byte
+}
+
+// readFrame returns the records of the next frame in a new buffer, which decoded messages may alias.
+func (r *frameReader) readFrame() (records []byte, period time.Duration, err error) {
+	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+		return nil, 0, err
 	}
-}
-
-// frameCodec passes frames through gRPC unchanged.
-type frameCodec struct{}
-
-func (frameCodec) Name() string { return "frame" }
-
-func (frameCodec) Marshal(frame any) (mem.BufferSlice, error) {
-	return frame.(mem.BufferSlice), nil
-}
-
-func (frameCodec) Unmarshal(data mem.BufferSlice, frame any) error {
-	*frame.(*[]byte) = data.Materialize()
-	return nil
+	size := binary.BigEndian.Uint32(r.header[:])
+	if size > maxQueuedBytes {
+		return nil, 0, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, maxQueuedBytes)
+	}
+	records = make([]byte, size)
+	if _, err := io.ReadFull(r.source, records); err != nil {
+		return nil, 0, err
+	}
+	return records, time.Duration(r.header[4]) * time.Millisecond, nil
 }

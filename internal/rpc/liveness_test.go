@@ -60,7 +60,7 @@ func TestSilentPeerFailsCallsBeforeTheirTimeoutAndClientReconnects(t *testing.T)
 	testutil.WaitUntil(t, testTimeout, func() error { return callEcho(client, "after", testTimeout) })
 }
 
-// While the socket's send buffer is full, gRPC takes 5 s to close a connection.
+// A graceful close would wait for room in the send buffer.
 func TestSilentPeerFailsCallsWhileTheSendBufferIsFull(t *testing.T) {
 	t.Parallel()
 	config := newTLSConfig(t, RoleFrontend)
@@ -75,12 +75,12 @@ func TestSilentPeerFailsCallsWhileTheSendBufferIsFull(t *testing.T) {
 		t.Fatal(err)
 	}
 	blocked.Store(true)
-	if err := callEcho(client, strings.Repeat("x", windowBytes), 6*time.Second); err == nil || !strings.Contains(err.Error(), "no response") {
+	if err := callEcho(client, strings.Repeat("x", 16<<20), 6*time.Second); err == nil || !strings.Contains(err.Error(), "no response") {
 		t.Errorf("error = %v, expected the failure of the session before the timeout of the call", err)
 	}
 }
 
-// The request takes 2 s, and is too small to cause a window update.
+// The request takes 2 s.
 func TestLargeRequestOnASlowLinkIsNotSilence(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond = 1 << 20

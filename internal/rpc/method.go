@@ -1,11 +1,12 @@
 // Package rpc carries calls between the nodes of a cluster. Calls and replies travel in batches
-// on one long-lived gRPC stream per pair of nodes, authenticated by mutual TLS, because a message
+// on one long-lived connection per pair of nodes, authenticated by mutual TLS, because a message
 // sent alone costs more CPU than a signature check.
 package rpc
 
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -83,15 +84,16 @@ func (m *Method[Request, Reply]) Go(caller Caller, request *Request, timeout tim
 // Call makes a call and waits for its result.
 func (m *Method[Request, Reply]) Call(caller Caller, request *Request, timeout time.Duration) (*Reply, error) {
 	var result struct {
+		done  sync.WaitGroup
 		reply []byte
 		err   error
 	}
-	done := make(chan struct{})
+	result.done.Add(1)
 	caller.Send(m.id, m.encodeRequest(request), timeout, func(reply []byte, err error) {
 		result.reply, result.err = reply, err
-		close(done)
+		result.done.Done()
 	})
-	<-done
+	result.done.Wait()
 	return m.parseReply(result.reply, result.err)
 }
 

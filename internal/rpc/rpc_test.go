@@ -26,7 +26,7 @@ const testTimeout = 30 * time.Second
 var echo = NewMethod[acme.Identifier, acme.Identifier](1, "test.Echo", RoleFrontend)
 
 // newTLSConfig returns a configuration for both ends that trusts only its own certificate.
-func newTLSConfig(t *testing.T, role Role) *tls.Config {
+func newTLSConfig(t testing.TB, role Role) *tls.Config {
 	t.Helper()
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{
@@ -46,7 +46,7 @@ func newTLSConfig(t *testing.T, role Role) *tls.Config {
 	}
 }
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -62,13 +62,13 @@ func replyWithRequest(request *acme.Identifier, reply func(*acme.Identifier, err
 	reply(request, nil)
 }
 
-func startServer(t *testing.T, config *tls.Config, handler echoHandler) (address string) {
+func startServer(t testing.TB, config *tls.Config, handler echoHandler) (address string) {
 	t.Helper()
 	_, address = serveEcho(t, config, handler)
 	return address
 }
 
-func serveEcho(t *testing.T, config *tls.Config, handler echoHandler) (server *Server, address string) {
+func serveEcho(t testing.TB, config *tls.Config, handler echoHandler) (server *Server, address string) {
 	t.Helper()
 	mux := NewMux()
 	echo.Handle(mux, handler)
@@ -78,7 +78,7 @@ func serveEcho(t *testing.T, config *tls.Config, handler echoHandler) (server *S
 	return server, listener.Addr().String()
 }
 
-func dial(t *testing.T, config *tls.Config, address string) *Client {
+func dial(t testing.TB, config *tls.Config, address string) *Client {
 	client := NewDialer(func() *tls.Config { return config }).Dial(address)
 	t.Cleanup(client.Close)
 	return client
@@ -102,7 +102,7 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 		calls.Go(func() {
 			value := fmt.Sprint(i)
 			if i == 1000 {
-				value = string(make([]byte, 5<<20)) // above gRPC's default message size
+				value = string(make([]byte, 5<<20))
 			}
 			if err := callEcho(client, value, testTimeout); err != nil {
 				t.Error(err)
@@ -247,6 +247,26 @@ func TestGroupCallerFollowsTheLeader(t *testing.T) {
 	if err := callEcho(group, "election", testTimeout); err != nil {
 		t.Error(err)
 	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x02\x0aab\x00\x00\x00\x00\x00"))
+	f.Add([]byte("\xff\xff\xff\xff\x00"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := frameReader{source: bytes.NewReader(input)}
+		for rest := input; len(rest) > 0; {
+			records, period, err := reader.readFrame()
+			if err != nil {
+				return
+			}
+			encoded := append(make([]byte, frameHeaderSize), records...)
+			putFrameHeader(encoded, len(records), period)
+			var isPrefix bool
+			if rest, isPrefix = bytes.CutPrefix(rest, encoded); !isPrefix {
+				t.Fatalf("input %x gave the frame %x", input, encoded)
+			}
+		}
+	})
 }
 
 func FuzzVisitRecords(f *testing.F) {

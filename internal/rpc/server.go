@@ -6,69 +6,114 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
+	"heliotrope.example/mtca/internal/timeutil"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// idleTimeout is the least time without a received byte after which the server closes a connection.
+	idleTimeout = 2 * keepaliveInterval
+	// closureTimeout bounds the write that tells a client why its connection ends.
+	closureTimeout = time.Second
+	// acceptRetryDelay follows a failed accept, whose usual cause is a lack of file descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // Server answers the calls of other nodes.
 type Server struct {
 	mux       *Mux
-	pacer     pacer
-	grpc      *grpc.Server
+	tlsConfig *tls.Config
 	authorize Authorizer
+	ctx       context.Context
+	close     context.CancelFunc
+	periods   periodObserver
 	// suspension is the cause for which calls are refused, or nil.
 	suspension atomic.Pointer[error]
 
 	mutex   sync.Mutex
 	streams map[*serverStream]struct{}
+	// sockets has the open listeners and connections.
+	sockets map[io.Closer]struct{}
 }
 
-// serverStream is the stream of one client.
+// serverStream is the connection of one client.
 type serverStream struct {
 	chain   []*x509.Certificate // verified, from the leaf to the root
 	role    Role
 	replies *batcher
 	cancel  context.CancelCauseFunc
+	// period is the batch period in the client's last frame.
+	period atomic.Int64
+	// unansweredSince is the time from startTime to the first read after the last frame sent, or 0.
+	unansweredSince atomic.Int64
+	startTime       time.Time
+	received        atomic.Bool // bytes arrived since the last check of idleTimeout
 }
 
 // NewServer returns a server for mux. tlsConfig must require and verify client certificates;
-// a stream without a verified one is refused.
+// a connection without a verified one is refused.
 func NewServer(mux *Mux, tlsConfig *tls.Config) *Server {
-	s := &Server{mux: mux, authorize: authorizeAll, streams: make(map[*serverStream]struct{}), grpc: grpc.NewServer(
-		grpc.Creds(observingCredentials{credentials.NewTLS(tlsConfig)}),
-		grpc.ForceServerCodecV2(frameCodec{}),
-		grpc.MaxRecvMsgSize(maxQueuedBytes),
-		grpc.MaxConcurrentStreams(1),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
-		grpc.ConnectionTimeout(10*time.Second),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
-		grpc.UnknownServiceHandler(rejectOtherVersion),
-	)}
-	s.grpc.RegisterService(&grpc.ServiceDesc{
-		ServiceName: serviceName,
-		Streams:     []grpc.StreamDesc{describeStream(s.serveStream)},
-	}, nil)
+	s := &Server{
+		mux: mux, tlsConfig: adaptServerConfig(tlsConfig), authorize: authorizeAll,
+		streams: make(map[*serverStream]struct{}), sockets: make(map[io.Closer]struct{}),
+	}
+	s.ctx, s.close = context.WithCancel(context.Background())
 	return s
 }
 
-// Serve accepts connections until Close, and then returns nil.
+// Serve accepts connections until Close, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.grpc.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
-		return err
+	defer s.addSocket(listener)()
+	for {
+		raw, err := listener.Accept()
+		switch {
+		case err == nil:
+			go s.serveConnection(raw)
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(acceptRetryDelay)
+		}
 	}
-	return nil
 }
 
 // Close closes the listener and all connections.
-func (s *Server) Close() { s.grpc.Stop() }
+func (s *Server) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.close()
+	for socket := range s.sockets {
+		_ = socket.Close() // It can only fail if it is closed already.
+	}
+}
+
+// addSocket lets Close close socket, and closes it at once after Close.
+func (s *Server) addSocket(socket io.Closer) (closeAndRemove func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sockets[socket] = struct{}{}
+	if s.ctx.Err() != nil {
+		_ = socket.Close() // See Close.
+	}
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.sockets, socket)
+		_ = socket.Close() // See Close.
+	}
+}
+
+// GetBatchDelay returns how long to wait with work on behalf of calls, so that it covers the frames that all busy clients
+// send next. It returns 0 while no client has a batch period.
+func (s *Server) GetBatchDelay() time.Duration { return s.periods.getBatchDelay() }
 
 // SetSuspension fails all unanswered calls with ErrUnavailable and refuses later ones, until it is
 // called with nil. Callers of a stalled node then go elsewhere, and keep their connections.
@@ -102,35 +147,85 @@ func (s *Server) addStream(stream *serverStream) (remove func()) {
 	}
 }
 
-func (s *Server) serveStream(_ any, transport grpc.ServerStream) error {
-	caller, _ := peer.FromContext(transport.Context())
-	connection := caller.AuthInfo.(*serverConnection)
-	role, err := readPeerRole(connection.State.VerifiedChains)
+// serveConnection reports no error, because the client shows it in its status.
+func (s *Server) serveConnection(raw net.Conn) {
+	defer s.addSocket(raw)()
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	stream := &serverStream{cancel: cancel, startTime: time.Now()}
+	stream.replies = newBatcher(func() time.Duration { return time.Duration(stream.period.Load()) }, replyFramesPerPeriod)
+	connection, err := handshakeAsServer(ctx, raw, s.tlsConfig, stream.acknowledgeRead)
 	if err != nil {
+		return
+	}
+	// The deadline also ends a write to a client that does not read.
+	context.AfterFunc(ctx, func() { _ = raw.SetWriteDeadline(time.Now().Add(closureTimeout)) })
+	cancel(s.serveStream(ctx, stream, connection))
+	if s.ctx.Err() == nil {
+		closure := newFrame()
+		closure.addRecord(encodeClosure(context.Cause(ctx)))
+		_ = connection.writeFrame(&closure, 0)
+	}
+}
+
+func (s *Server) serveStream(ctx context.Context, stream *serverStream, connection *connection) (err error) {
+	state := connection.secured.ConnectionState()
+	if stream.role, err = readPeerRole(state.VerifiedChains); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(transport.Context())
-	defer cancel(nil)
-	stream := &serverStream{chain: connection.State.VerifiedChains[0], role: role, replies: newBatcher(&s.pacer), cancel: cancel}
+	if state.NegotiatedProtocol != protocolName {
+		return NotMemberError("the cluster runs another version of mtca, with the protocol " + protocolName)
+	}
+	stream.chain = state.VerifiedChains[0]
 	defer s.addStream(stream)()
 	if err := s.authorize(stream.chain); err != nil { // It follows addStream, so that no change is missed.
 		return err
 	}
-	if err := transport.SendHeader(nil); err != nil {
-		return err
-	}
-	connection.replies.Store(stream.replies)
-	go func() {
-		cancel(receiveRecords(transport.RecvMsg, func(request record) {
-			if ctx.Err() == nil { // A client that does not read can block SendMsg after CloseUnauthorized.
+	stream.replies.flush()
+	go func() { stream.cancel(s.receiveRequests(ctx, stream, connection)) }()
+	go stream.closeWhenIdle(ctx)
+	return stream.replies.run(ctx, func(sent *frame) error {
+		stream.unansweredSince.Store(0)
+		return connection.writeFrame(sent, 0)
+	})
+}
+
+func (s *Server) receiveRequests(ctx context.Context, stream *serverStream, connection *connection) error {
+	requests := frameReader{source: connection.secured}
+	for {
+		records, period, err := requests.readFrame()
+		if err != nil {
+			return err
+		}
+		stream.period.Store(int64(period))
+		s.periods.observe(period)
+		if err := visitRecords(records, func(request record) {
+			if ctx.Err() == nil { // The connection stays open for up to closureTimeout after CloseUnauthorized.
 				s.dispatch(stream, request)
 			}
-		}))
-	}()
-	return stream.replies.run(ctx, func(frame any) error {
-		connection.unansweredSince.Store(0)
-		return transport.SendMsg(frame)
-	})
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+// acknowledgeRead shows a client that its bytes arrive. The client's probe cannot, while it is queued behind a large request.
+func (s *serverStream) acknowledgeRead(int) {
+	s.received.Store(true)
+	now := time.Since(s.startTime)
+	if since := time.Duration(s.unansweredSince.Load()); since == 0 {
+		s.unansweredSince.Store(int64(now))
+	} else if now-since > probeAfterChecks*checkInterval {
+		s.replies.flush()
+	}
+}
+
+func (s *serverStream) closeWhenIdle(ctx context.Context) {
+	for timeutil.Sleep(ctx, idleTimeout) == nil {
+		if !s.received.Swap(false) {
+			s.cancel(fmt.Errorf("the server has received nothing for %v", idleTimeout))
+		}
+	}
 }
 
 func (s *Server) dispatch(stream *serverStream, request record) {

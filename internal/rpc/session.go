@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,9 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -26,6 +25,8 @@ const (
 	// failAfterChecks. Counting checks instead of time tolerates a pause of the own process.
 	probeAfterChecks = 2
 	failAfterChecks  = 12
+	// A client sends a frame at least every keepaliveInterval, so that the server can close the connections of lost ones.
+	keepaliveInterval = 30 * time.Second
 	// minTransferBytes of one frame make it a transfer, during which the timeouts of calls do not run.
 	minTransferBytes = 16 << 10
 )
@@ -60,7 +61,7 @@ type session struct {
 }
 
 func newSession(ctx context.Context, address string, dialer *Dialer) *session {
-	s := &session{address: address, dialer: dialer, requests: newBatcher(&dialer.pacer), pending: make(map[uint64]pendingCall)}
+	s := &session{address: address, dialer: dialer, requests: newBatcher(dialer.pacer.getPeriod, 1), pending: make(map[uint64]pendingCall)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
 }
@@ -85,10 +86,12 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 	}
 	if !s.checking {
 		s.checking, s.lastCheck = true, time.Now()
-		time.AfterFunc(checkInterval, s.checkProgress)
+		s.scheduleCheck()
 	}
 	return nil
 }
+
+func (s *session) scheduleCheck() { time.AfterFunc(timeutil.UntilTick(checkInterval), s.checkProgress) }
 
 // checkProgress fails calls past their deadline, and the session if the peer is silent.
 func (s *session) checkProgress() {
@@ -120,7 +123,7 @@ func (s *session) checkProgress() {
 	}
 	s.checking = s.failure == nil && (len(s.pending) > 0 || s.silentChecks > 0)
 	if s.checking {
-		time.AfterFunc(checkInterval, s.checkProgress)
+		s.scheduleCheck()
 	}
 	s.mutex.Unlock()
 	for _, call := range expired {
@@ -150,53 +153,86 @@ func (s *session) failPending(err error) {
 }
 
 func (s *session) connect(tlsConfig *tls.Config, hooks PeerHooks, connected func()) error {
-	connection, err := grpc.NewClient("passthrough:///"+s.address,
-		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
-		grpc.WithContextDialer(s.dial),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithDisableRetry(),
-	)
-	if err != nil {
-		return err
-	}
-	s.cancel(s.exchangeFrames(connection, hooks, connected)) // It precedes Close, which could block otherwise; see dial.
-	return connection.Close()
-}
-
-func (s *session) exchangeFrames(connection *grpc.ClientConn, hooks PeerHooks, connected func()) error {
 	timer := time.AfterFunc(connectTimeout, func() { s.cancel(fmt.Errorf("no connection within %v", connectTimeout)) })
 	defer timer.Stop()
-	description := describeStream(nil)
-	stream, err := connection.NewStream(s.ctx, &description, "/"+serviceName+"/"+streamName,
-		grpc.ForceCodecV2(frameCodec{}), grpc.MaxCallRecvMsgSize(maxQueuedBytes))
+	connection, err := s.dial(tlsConfig)
 	if err != nil {
 		return err
 	}
-	header, err := stream.Header() // It is nil if the server has refused the stream.
+	replies := frameReader{source: connection.secured}
+	first, _, err := replies.readFrame()
 	if err != nil {
 		return err
 	}
 	timer.Stop()
-	server, _ := peer.FromContext(stream.Context())
-	chain := server.AuthInfo.(credentials.TLSInfo).State.VerifiedChains[0]
+	chain := connection.secured.ConnectionState().VerifiedChains[0]
 	s.serverChain.Store(&chain)
 	connected()
 	if err := hooks.Authorize(chain); err != nil { // It follows connected, so that no change is missed.
 		return err
 	}
-	if header != nil {
+	if err = s.completeCalls(first); err == nil {
 		hooks.reportMembership(nil)
+		go s.sendRequests(connection)
+		err = s.receiveReplies(&replies)
 	}
-	// A send error also ends the stream, whose receiving side then reports the cause.
-	go func() { _ = s.requests.run(s.ctx, stream.SendMsg) }()
-	err = decodeStreamError(receiveRecords(func(frame any) error {
-		s.frameBytes.Store(0)
-		s.isSameFrame.Store(false)
-		return stream.RecvMsg(frame)
-	}, s.completeCall))
 	hooks.reportMembership(err)
 	return err
+}
+
+// dial returns a connection that is closed when the session ends.
+func (s *session) dial(tlsConfig *tls.Config) (*connection, error) {
+	raw, err := s.dialer.hosts.DialContext(s.ctx, "tcp", s.address)
+	if err != nil {
+		return nil, err
+	}
+	// Without a reset, the kernel would go on sending stale requests.
+	context.AfterFunc(s.ctx, func() {
+		_ = raw.(*net.TCPConn).SetLinger(0) // Neither call can fail on an open socket.
+		_ = raw.Close()
+	})
+	return handshakeAsClient(raw, s.address, tlsConfig, func(byteCount int) {
+		s.received.Store(true)
+		s.frameBytes.Add(int64(byteCount))
+	})
+}
+
+// sendRequests ignores a failed write, because receiveReplies then reports the cause.
+func (s *session) sendRequests(connection *connection) {
+	go func() {
+		for timeutil.Sleep(s.ctx, keepaliveInterval) == nil {
+			s.requests.flush()
+		}
+	}()
+	_ = s.requests.run(s.ctx, func(sent *frame) error {
+		s.dialer.pacer.countFrame(sent.recordCount)
+		return connection.writeFrame(sent, s.dialer.pacer.getPeriod())
+	})
+}
+
+func (s *session) receiveReplies(replies *frameReader) error {
+	for {
+		s.frameBytes.Store(0)
+		s.isSameFrame.Store(false)
+		records, _, err := replies.readFrame()
+		if err == nil {
+			err = s.completeCalls(records)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// completeCalls returns an error if the frame is malformed or ends the connection.
+func (s *session) completeCalls(records []byte) error {
+	var closure error
+	err := visitRecords(records, func(reply record) {
+		if closure = cmp.Or(closure, decodeClosure(reply)); closure == nil {
+			s.completeCall(reply)
+		}
+	})
+	return cmp.Or(closure, err)
 }
 
 func (s *session) completeCall(reply record) {
@@ -211,21 +247,4 @@ func (s *session) completeCall(reply record) {
 	if found {
 		call.done(decodeReply(reply))
 	}
-}
-
-func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := s.dialer.hosts.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	// gRPC's Close waits 5 s for room in a full send buffer, and the kernel would go on sending stale
-	// requests afterwards. A reset avoids both.
-	context.AfterFunc(s.ctx, func() {
-		_ = connection.(*net.TCPConn).SetLinger(0) // Both fail only if gRPC has closed the connection.
-		_ = connection.Close()
-	})
-	return observedConn{connection, func(byteCount int) {
-		s.received.Store(true)
-		s.frameBytes.Add(int64(byteCount))
-	}}, nil
 }

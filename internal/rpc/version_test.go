@@ -1,44 +1,52 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"errors"
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
-const earlierServiceName = "mtca.v1.Node"
+func dialWithProtocols(t *testing.T, protocols ...string) (*tls.Conn, error) {
+	config := newTLSConfig(t, RoleFrontend)
+	address := startServer(t, config, replyWithRequest)
+	config = config.Clone()
+	config.NextProtos = protocols
+	return tls.Dial("tcp", address, config)
+}
 
 func TestClientOfAnotherVersionIsRejected(t *testing.T) {
-	config := newTLSConfig(t, RoleFrontend)
-	connection, err := grpc.NewClient("passthrough:///"+startServer(t, config, replyWithRequest), grpc.WithTransportCredentials(credentials.NewTLS(config)))
-	if err != nil {
-		t.Fatal(err)
+	for _, protocols := range [][]string{{"mtca.v4", versionlessProtocol}, nil} {
+		connection := testutil.Must(dialWithProtocols(t, protocols...))
+		records, _, err := (&frameReader{source: connection}).readFrame()
+		testutil.RequireNoError(t, errors.Join(err, connection.Close()))
+		err = new(session).completeCalls(records)
+		if !errors.As(err, new(NotMemberError)) || !strings.Contains(err.Error(), "another version of mtca") {
+			t.Errorf("with %q the connection ended with %v, expected a NotMemberError that names the version", protocols, err)
+		}
 	}
-	defer connection.Close()
-	stream, err := connection.NewStream(t.Context(), new(describeStream(nil)), "/"+earlierServiceName+"/"+streamName, grpc.ForceCodecV2(frameCodec{}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if header, _ := stream.Header(); header != nil {
-		t.Fatal("the server accepted the stream")
-	}
-	err = decodeStreamError(receiveRecords(stream.RecvMsg, func(record) {}))
-	if !errors.As(err, new(NotMemberError)) || !strings.Contains(err.Error(), "another version of mtca") {
-		t.Errorf("the stream ended with %v, expected a NotMemberError that names the version", err)
+}
+
+// The earlier versions speak gRPC.
+const earlierProtocol = "h2"
+
+func TestClientOfAnEarlierVersionIsRejected(t *testing.T) {
+	if _, err := dialWithProtocols(t, earlierProtocol); err == nil || !strings.Contains(err.Error(), "no application protocol") {
+		t.Errorf("the handshake returned %v, expected the rejection of its protocol", err)
 	}
 }
 
 func TestServerOfAnEarlierVersionIsNamed(t *testing.T) {
 	config, listener := newTLSConfig(t, RoleFrontend), listen(t)
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(config)))
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: earlierServiceName, Streams: []grpc.StreamDesc{describeStream(func(any, grpc.ServerStream) error {
-		return errors.New("the server accepted the stream")
-	})}}, nil)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	config.NextProtos = []string{earlierProtocol}
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			_ = tls.Server(connection, config).Handshake()
+			connection.Close()
+		}
+	}()
 	if err := callEcho(dial(t, config, listener.Addr().String()), "a", testTimeout); err == nil || !strings.Contains(err.Error(), "earlier version of mtca") {
 		t.Errorf("the call returned %v, expected an error that names the version", err)
 	}

@@ -1,4 +1,4 @@
-// Package timeutil has the sleep of code that runs on goroutines. Code on an event loop uses Loop.After instead.
+// Package timeutil aligns timers, and has the sleep of code that runs on goroutines. Code on an event loop uses Loop.After instead.
 package timeutil
 
 import (
@@ -19,4 +19,12 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 // UntilMultiple returns the time from now to the next multiple of period, in (0, period].
 func UntilMultiple(now, period time.Duration) time.Duration {
 	return period - (now%period+period)%period
+}
+
+var processStartTime = time.Now()
+
+// UntilTick returns the time to the next multiple of period since the start of the process. Periodic timers use it to
+// expire together, because a wake-up costs an idle process more than their work (journal/wake-ups.md).
+func UntilTick(period time.Duration) time.Duration {
+	return UntilMultiple(time.Since(processStartTime), period)
 }

@@ -1,0 +1,138 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// sendRecords adds recordsPerSecond records to linkCount batchers in turn for 3 s, and returns the times of their
+// frames in the last second.
+func sendRecords(t *testing.T, p *pacer, linkCount, recordsPerSecond int) (frameTimes []time.Time) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var mutex sync.Mutex
+	var senders sync.WaitGroup
+	batchers, measuredStart := make([]*batcher, linkCount), time.Now().Add(2*time.Second)
+	for index := range batchers {
+		batchers[index] = newBatcher(p.getPeriod, 1)
+		senders.Go(func() {
+			_ = batchers[index].run(ctx, func(sent *frame) error {
+				p.countFrame(sent.recordCount)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if time.Now().After(measuredStart) {
+					frameTimes = append(frameTimes, time.Now())
+				}
+				return nil
+			})
+		})
+	}
+	for index := range 3 * recordsPerSecond {
+		batchers[index%linkCount].add(record{})
+		time.Sleep(time.Second / time.Duration(recordsPerSecond))
+	}
+	cancel()
+	senders.Wait()
+	return frameTimes
+}
+
+func TestPeriodFollowsTheLoadOfEachLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer()
+		for _, load := range []struct {
+			linkCount, recordsPerSecond int
+			expected                    time.Duration
+		}{
+			{3, 500, 0}, {3, 1500, mediumPeriod}, {3, 18_000, shortPeriod}, {10, 2500, longPeriod},
+			{10, 18_000, mediumPeriod}, {10, 2500, longPeriod}, {3, 1500, mediumPeriod}, {10, 500, 0},
+		} {
+			frameTimes := sendRecords(t, p, load.linkCount, load.recordsPerSecond)
+			if p.getPeriod() != load.expected {
+				t.Fatalf("%+v: the period is %v", load, p.getPeriod())
+			}
+			if load.expected == 0 {
+				continue
+			}
+			if limit := load.linkCount * int(time.Second/load.expected); len(frameTimes) > limit || len(frameTimes) < limit/2 {
+				t.Errorf("%+v: %d frames in a second, expected about %d", load, len(frameTimes), limit)
+			}
+			if slices.ContainsFunc(frameTimes, func(sent time.Time) bool { return sent.UnixNano()%int64(load.expected) != 0 }) {
+				t.Errorf("%+v: a frame was sent between two multiples of the period", load)
+			}
+		}
+	})
+}
+
+// connectInMemory returns a client's connection to server that the server has accepted.
+func connectInMemory(t *testing.T, server *Server, config *tls.Config) (*connection, *frameReader) {
+	clientEnd, serverEnd := net.Pipe()
+	go server.serveConnection(serverEnd)
+	t.Cleanup(server.Close)
+	connection := testutil.Must(handshakeAsClient(clientEnd, "127.0.0.1:1", config, func(int) {}))
+	replies := &frameReader{source: connection.secured}
+	if records, _, err := replies.readFrame(); err != nil || len(records) > 0 {
+		t.Fatalf("the first frame is %q with the error %v, expected an empty one", records, err)
+	}
+	return connection, replies
+}
+
+func TestServerFollowsThePeriodOfItsClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, mux := newTLSConfig(t, RoleFrontend), NewMux()
+		echo.Handle(mux, replyWithRequest)
+		server := NewServer(mux, config)
+		connection, replies := connectInMemory(t, server, config)
+		for _, step := range []struct{ pause, period, expectedReplyTime, expectedBatchTime time.Duration }{
+			{time.Second, 0, time.Millisecond, time.Millisecond},
+			{time.Second, longPeriod, longPeriod / replyFramesPerPeriod, longPeriod + arrivalMargin},
+			{longPeriod, mediumPeriod, mediumPeriod / replyFramesPerPeriod, mediumPeriod + arrivalMargin},
+			{longPeriod, longPeriod, longPeriod / replyFramesPerPeriod, mediumPeriod + arrivalMargin}, // The shortest recent period applies.
+			{2 * time.Second, longPeriod, longPeriod / replyFramesPerPeriod, longPeriod + arrivalMargin},
+			{2 * time.Second, 0, time.Millisecond, time.Millisecond},
+		} {
+			time.Sleep(computeDelay(step.pause, 0))
+			startTime, request := time.Now(), newFrame()
+			time.Sleep(time.Millisecond)
+			request.addRecord(record{1, echo.ID(), Encode(&acme.Identifier{})})
+			testutil.RequireNoError(t, connection.writeFrame(&request, step.period))
+			for records := []byte(nil); len(records) == 0; {
+				var err error
+				records, _, err = replies.readFrame()
+				testutil.RequireNoError(t, err)
+			}
+			if replyTime := time.Since(startTime); replyTime != step.expectedReplyTime || replyTime+server.GetBatchDelay() != step.expectedBatchTime {
+				t.Errorf("%+v: the reply came after %v, and the batch delay is then %v", step, replyTime, server.GetBatchDelay())
+			}
+		}
+	})
+}
+
+func TestServerClosesOnlyASilentConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTLSConfig(t, RoleFrontend)
+		connection, replies := connectInMemory(t, NewServer(NewMux(), config), config)
+		client := newSession(t.Context(), "", NewDialer(nil))
+		go client.sendRequests(connection)
+		closure := make(chan error, 1)
+		go func() { closure <- client.receiveReplies(replies) }()
+		if time.Sleep(10 * idleTimeout); len(closure) > 0 {
+			t.Fatalf("the connection of an idle client ended with %v", <-closure)
+		}
+		client.cancel(io.EOF) // It ends the keepalives, and leaves this connection open.
+		startTime := time.Now()
+		if err := <-closure; errors.As(err, new(NotMemberError)) || !strings.Contains(err.Error(), "received nothing") || time.Since(startTime) > 2*idleTimeout {
+			t.Errorf("the connection ended after %v with %v, expected the idle timeout", time.Since(startTime), err)
+		}
+	})
+}
