@@ -1,10 +1,7 @@
 package counters
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
-	"maps"
 	"time"
 
 	"heliotrope.example/mtca/internal/writebuffer"
@@ -32,12 +29,6 @@ type record struct {
 	value  uint64
 }
 
-type partition struct {
-	records map[uint64]record
-	// sweptSize is the size after the last sweep, and peakSize the highest for which the map has allocated memory.
-	sweptSize, peakSize int
-}
-
 // store keeps every unexpired record in memory and in the database, so that no command reads the disk.
 type store struct {
 	prefix byte
@@ -52,74 +43,18 @@ type store struct {
 	value [valueSize]byte
 }
 
-func (s *store) load(reader writebuffer.Reader, prefix byte, shardTime time.Time) error {
-	*s = store{prefix: prefix, holds: make(map[uint64]record)}
-	offset, err := reader.Get([]byte{prefix})
-	if err != nil {
-		return err
-	}
-	if len(offset) == 8 {
-		s.offset = time.Duration(binary.BigEndian.Uint64(offset))
-	}
-	s.now = s.convertTime(shardTime)
-	// Filling one map at a time keeps it in the CPU's cache.
-	var lists [partitionCount][]loadedRecord
-	err = reader.Scan(bytes.Clone(s.makeKey(0, 0, record{expiry: s.now})), []byte{prefix + 1}, func(key, value []byte) (bool, error) {
-		return true, s.loadRecord(&lists, key, value)
-	})
-	for i := range lists {
-		p := &s.partitions[i]
-		p.records, p.sweptSize = make(map[uint64]record, len(lists[i])), len(lists[i])
-		for _, loaded := range lists[i] {
-			p.records[loaded.key] = loaded.record
-		}
-		lists[i] = nil
-	}
-	return err
-}
-
-type loadedRecord struct {
-	key uint64
-	record
-}
-
-func (s *store) loadRecord(lists *[partitionCount][]loadedRecord, key, value []byte) error {
-	if len(key) != keySize || len(value) != valueSize {
-		return fmt.Errorf("rate limit record %x has a key of %d bytes and a value of %d, expected %d and %d", key, len(key), len(value), keySize, valueSize)
-	}
-	id := binary.BigEndian.Uint64(key[keySize-8:])
-	loaded := record{time.Duration(binary.BigEndian.Uint64(value)), binary.BigEndian.Uint64(value[8:])}
-	switch {
-	case loaded.expiry <= s.now:
-	case key[keySize-9] == kindHold:
-		s.holds[id] = loaded
-	default:
-		lists[id%partitionCount] = append(lists[id%partitionCount], loadedRecord{id, loaded})
-	}
-	return nil
-}
-
 func (s *store) convertTime(shardTime time.Time) time.Duration {
 	return max(time.Duration(shardTime.Unix())*time.Second+s.offset, s.now)
 }
 
 func (s *store) setTime(batch *writebuffer.Buffer, shardTime time.Time) {
 	s.sweepCount++
-	s.sweepPartition(&s.partitions[s.sweepCount])
+	s.partitions[s.sweepCount].sweep(s.now)
 	if stepBack := s.now - (time.Duration(shardTime.Unix())*time.Second + s.offset); stepBack > 0 {
 		s.offset += stepBack
 		batch.Set([]byte{s.prefix}, binary.BigEndian.AppendUint64(nil, uint64(s.offset)))
 	}
 	s.now = s.convertTime(shardTime)
-}
-
-// sweepPartition removes the expired records from memory.
-func (s *store) sweepPartition(p *partition) {
-	p.peakSize = max(p.peakSize, len(p.records))
-	maps.DeleteFunc(p.records, func(_ uint64, stored record) bool { return stored.expiry <= s.now })
-	if p.sweptSize = len(p.records); p.peakSize > max(4*p.sweptSize, 4*minSweepSize) { // A map never shrinks.
-		p.records, p.peakSize = maps.Collect(maps.All(p.records)), p.sweptSize
-	}
 }
 
 // DeleteExpired removes the expired records from the database.
@@ -131,29 +66,27 @@ func (s *store) DeleteExpired(batch *writebuffer.Buffer) {
 func (s *store) Len() int {
 	recordCount := len(s.holds)
 	for i := range s.partitions {
-		recordCount += len(s.partitions[i].records)
+		recordCount += s.partitions[i].usedCount + len(s.partitions[i].others)
 	}
 	return recordCount
 }
 
 // getRecord returns the record with key, which may be expired, or the zero record.
-func (s *store) getRecord(key uint64) record { return s.partitions[key%partitionCount].records[key] }
+func (s *store) getRecord(key uint64) record { return s.partitions[key%partitionCount].get(key) }
 
 // putRecord replaces the record with key by next, which may be expired.
 func (s *store) putRecord(batch *writebuffer.Buffer, key uint64, next record) {
 	p := &s.partitions[key%partitionCount]
-	previous := p.records[key]
+	previous := p.get(key)
 	isSameSecond := max(previous.expiry, s.now)/time.Second == next.expiry/time.Second
 	if previous.expiry > s.now && (next.expiry <= s.now || !isSameSecond) {
 		batch.Delete(s.makeKey(kindRecord, key, previous))
 	}
 	if next.expiry <= s.now {
-		delete(p.records, key)
+		p.remove(key)
 		return
 	}
-	if p.records[key] = next; len(p.records) > max(2*p.sweptSize, minSweepSize) {
-		s.sweepPartition(p)
-	}
+	p.put(key, next, s.now)
 	// A record that expired at s.now exactly may still be stored under the current second.
 	s.writeRecord(batch, kindRecord, key, next, !isSameSecond && next.expiry/time.Second != s.now/time.Second)
 }

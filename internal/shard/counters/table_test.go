@@ -3,9 +3,9 @@ package counters
 import (
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -267,6 +267,27 @@ func TestRestartsChangeNoResult(t *testing.T) {
 	}
 }
 
+func TestLargeTableIsLoadedWhole(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(4, 4))
+	var keys []uint64
+	for range 150 {
+		f.write(func(batch *writebuffer.Buffer) {
+			for range serialRecordCount / 100 {
+				keys = append(keys, random.Uint64())
+				demand := shardapi.Demand{Key: keys[len(keys)-1], Count: 7, Period: time.Duration(1+random.IntN(2)) * time.Hour, Action: shardapi.ActionCharge}
+				f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}})
+			}
+		})
+		f.advanceTime(3 * time.Second)
+	}
+	loaded := f.loadTable()
+	for _, key := range keys {
+		if actual, expected := loaded.getRecord(key), f.table.getRecord(key); actual != expected || expected.expiry == 0 {
+			t.Fatalf("key %x has %+v after a load, expected %+v", key, actual, expected)
+		}
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	f.Add(make([]byte, keySize-1), make([]byte, valueSize))
 	f.Add([]byte("\x7f2345678\x0112345678"), []byte("\x7f234567812345678"))
@@ -280,9 +301,36 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
-// BenchmarkTable reports the cost of a name set's counter: to add it to 5 million others, and to load it.
+func TestPartitionMatchesAMap(t *testing.T) {
+	for seed := range uint64(20) {
+		random, expected, now := rand.New(rand.NewPCG(seed, 3)), map[uint64]record{}, 1000*time.Second
+		p := newPartition(random.Uint64())
+		for step := range 20_000 {
+			key := random.Uint64N(1+seed*seed*10)<<(8+seed*2) | 7
+			if actual := p.get(key); actual != expected[key] && (actual.expiry > now || expected[key].expiry > now) {
+				t.Fatalf("seed %d, step %d: key %x has %+v, expected %+v", seed, step, key, actual, expected[key])
+			}
+			stored := record{value: random.Uint64N(300) * uint64(700*time.Millisecond)} // There are more intervals than classes.
+			stored.expiry = now + time.Duration(1+random.IntN(2))*time.Duration(stored.value)
+			switch choice := random.IntN(100); {
+			case choice == 0:
+				p.sweep(now)
+			case choice < 3:
+				now += time.Second
+			case choice < 30:
+				p.remove(key)
+				delete(expected, key)
+			default:
+				p.put(key, stored, now)
+				expected[key] = stored
+			}
+		}
+	}
+}
+
+// BenchmarkTable reports the cost of a name set's counter: to add it to 20 million others, and to load it.
 func BenchmarkTable(b *testing.B) {
-	const recordCount, batchSize = 5_000_000, 1000
+	const recordCount, batchSize = 20_000_000, 1000
 	f := newFixture(b)
 	addBatch := func(batch *writebuffer.Buffer) {
 		for range batchSize {
@@ -297,15 +345,13 @@ func BenchmarkTable(b *testing.B) {
 		}
 	}
 	addDuration := time.Since(startTime)
-	var before, after runtime.MemStats
 	for b.Loop() {
-		f.table = nil
-		runtime.GC()
-		runtime.ReadMemStats(&before)
 		f.table = f.loadTable()
 	}
-	runtime.GC()
-	runtime.ReadMemStats(&after)
+	slotCount := 0
+	for i := range f.table.partitions {
+		slotCount += len(f.table.partitions[i].slots.Items)
+	}
 	b.ReportMetric(float64(addDuration.Nanoseconds())/recordCount, "ns/charge")
-	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(f.table.Len()), "B/record")
+	b.ReportMetric(float64(slotCount)*float64(unsafe.Sizeof(slot{}))/float64(f.table.Len()), "B/record")
 }
