@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 // Loop serializes callbacks. Its methods may be called from any goroutine and never block.
@@ -29,6 +31,7 @@ type Runner struct {
 	startTime time.Time
 	wake      chan struct{}
 	finished  sync.WaitGroup // the loop goroutine and all work started by Go
+	workers   workerpool.Pool
 	// progressed is set after each callback, and cleared by WatchStalls.
 	progressed atomic.Bool
 
@@ -102,7 +105,9 @@ func (r *Runner) Go(work, done func()) {
 	if r.stopped {
 		return
 	}
-	r.finished.Go(func() {
+	r.finished.Add(1)
+	r.workers.Go(func() {
+		defer r.finished.Done()
 		work()
 		r.Post(done)
 	})
@@ -129,4 +134,5 @@ func (r *Runner) Stop() {
 	}
 	r.mutex.Unlock()
 	r.finished.Wait()
+	r.workers.Close()
 }
