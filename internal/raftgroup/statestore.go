@@ -51,6 +51,7 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
 		options.LBaseMaxBytes = 32 << 20
 		options.MaxOpenFiles = 16_000
+		options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 2<<10, 4<<10 // A point read of a small record is a third faster.
 	}
 	if config.TunePebble != nil {
 		config.TunePebble(options)

@@ -21,6 +21,8 @@ const (
 	// A table with less than this fraction of a full buffer is small. Pebble merges only files that overlap, so
 	// appending each flush of a small table would leave more files than can stay open.
 	smallTableFraction = 64
+	// Large records compress badly in small blocks, so theirs grow beyond the database's size to hold minBlockRecords.
+	minBlockRecords, maxBlockBytes = 32, 4 << 10
 )
 
 // Flush makes all completed updates durable, atomically: a crash leaves the database as the previous
@@ -84,6 +86,7 @@ type tableWriter struct {
 	file   *sstable.Writer // nil between files
 	// isAppending means that the current keys are above those of their table in the database.
 	isAppending bool
+	blockBytes  int
 	lastKeys    keyBounds // of the files
 }
 
@@ -92,11 +95,14 @@ type tableWriter struct {
 func (w *tableWriter) writeTable(frozen layerView, firstByte byte) error {
 	tableStart, tableEnd := []byte{firstByte}, []byte{firstByte + 1}
 	records := frozen.seekRange(tableStart, tableEnd)
-	deletions, err := w.dropEmptyDeletions(mergeDeletions(records.deletions, firstByte))
+	deletions, err := w.dropEmptyDeletions(mergeDeletions(records.deletions))
 	if err != nil || len(records.addresses) == 0 && len(deletions) == 0 {
 		return err
 	}
 	w.isAppending = false
+	if table := &frozen.tables[firstByte]; len(table.addresses) > 0 {
+		w.blockBytes = min(minBlockRecords*table.byteCount/len(table.addresses), maxBlockBytes)
+	}
 	for _, deleted := range deletions {
 		if err := w.writeRecords(&records, deleted.lower); err != nil {
 			return err
@@ -143,8 +149,8 @@ func (w *tableWriter) dropEmptyDeletions(deletions []deletion) (needed []deletio
 }
 
 // mergeDeletions returns the union of the deletions in one table, as ascending disjoint ranges.
-func mergeDeletions(deletions []deletion, firstByte byte) (merged []deletion) {
-	deletions = slices.DeleteFunc(slices.Clone(deletions), func(d deletion) bool { return d.lower[0] != firstByte })
+func mergeDeletions(deletions []deletion) (merged []deletion) {
+	deletions = slices.Clone(deletions)
 	slices.SortFunc(deletions, func(x, y deletion) int { return bytes.Compare(x.lower, y.lower) })
 	for _, next := range deletions {
 		switch last := len(merged) - 1; {
@@ -202,6 +208,7 @@ func (w *tableWriter) startFile() error {
 		return err
 	}
 	options := w.options.MakeWriterOptions(0, w.db.TableFormat())
+	options.BlockSize = max(options.BlockSize, w.blockBytes)
 	if w.isAppending {
 		options.FilterPolicy = nil // Pebble reads no filter in its lowest level.
 	}

@@ -19,6 +19,7 @@ const (
 type table struct {
 	addresses []address // ascending, as their sequences are
 	byteCount int       // of the records
+	deletions []deletion
 	// isUnsorted means that some key is not above that of the record before it.
 	isUnsorted bool
 	// free is the rest of the table's last chunk, from the address next.
@@ -51,7 +52,6 @@ type layer struct {
 	byteCount int
 	buckets   []address // the latest record of each hash chain
 	tables    [256]table
-	deletions []deletion
 	// sequence is that of the last write, and published that of the last write of a completed update.
 	sequence, published uint32
 }
@@ -103,8 +103,9 @@ func (l *layer) addDeletion(lower, upper []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sequence++
-	l.byteCount += chunkBytes // Each read examines all deletions, so a few hundred should cause a flush.
-	l.deletions = append(l.deletions, deletion{bytes.Clone(lower), bytes.Clone(upper), l.sequence})
+	l.byteCount += chunkBytes // Each read examines all deletions of its table, so a few hundred should cause a flush.
+	t := &l.tables[lower[0]]
+	t.deletions = append(t.deletions, deletion{bytes.Clone(lower), bytes.Clone(upper), l.sequence})
 }
 
 func (l *layer) publish() {
@@ -125,9 +126,9 @@ type layerView struct {
 	limit uint32
 }
 
-// trimDeletions returns the deletions of the view. It requires the mutex.
-func (v layerView) trimDeletions() []deletion {
-	deletions := v.deletions
+// trimDeletions returns the deletions of the view in one table. It requires the mutex.
+func (v layerView) trimDeletions(firstByte byte) []deletion {
+	deletions := v.tables[firstByte].deletions
 	for len(deletions) > 0 && deletions[len(deletions)-1].sequence > v.limit {
 		deletions = deletions[:len(deletions)-1]
 	}
@@ -139,7 +140,7 @@ func (v layerView) openChain(key []byte) (address, cursor) {
 	bucket := v.findBucket(key)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return *bucket, cursor{chunks: v.chunks, deletions: v.trimDeletions()}
+	return *bucket, cursor{chunks: v.chunks, deletions: v.trimDeletions(key[0])}
 }
 
 // openTable returns a cursor for all records of a table in the order of their sequences.
@@ -148,7 +149,7 @@ func (v layerView) openTable(firstByte byte) (all cursor, isUnsorted bool) {
 		return cursor{}, false
 	}
 	v.mutex.Lock()
-	all, isUnsorted = cursor{v.chunks, v.tables[firstByte].addresses, v.trimDeletions()}, v.tables[firstByte].isUnsorted
+	all, isUnsorted = cursor{v.chunks, v.tables[firstByte].addresses, v.trimDeletions(firstByte)}, v.tables[firstByte].isUnsorted
 	v.mutex.Unlock()
 	for len(all.addresses) > 0 && all.chunks.readRecord(all.addresses[len(all.addresses)-1]).sequence > v.limit {
 		all.addresses = all.addresses[:len(all.addresses)-1]

@@ -182,8 +182,12 @@ func (x *Index) DeleteBefore(buffer *writebuffer.Buffer, cutoff int64) {
 			end++
 		}
 		if end > start {
+			first := uint32(0) // Pebble drops a file without reading it only if one deletion covers all of it.
+			if len(retained) > 0 {
+				first = retained[len(retained)-1].number + 1
+			}
 			for _, table := range []byte{x.tables.Records, x.tables.Summaries} {
-				buffer.DeleteRange(makeGenerationKey(table, x.closed[start].number), makeGenerationKey(table, x.closed[end-1].number+1))
+				buffer.DeleteRange(makeGenerationKey(table, first), makeGenerationKey(table, x.closed[end-1].number+1))
 			}
 			buffer.Set([]byte{x.tables.Summaries}, binary.BigEndian.AppendUint32(nil, x.openNumber))
 		}

@@ -1,0 +1,167 @@
+package hashindex
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/internal/writebuffer/buffertest"
+)
+
+var testTables = Tables{Records: 'A', Summaries: 'B'}
+
+// hashNumber gives each pair of numbers one tag.
+func hashNumber(number int) (hash Hash) {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(number/2)))
+	copy(hash[:], sum[:])
+	hash[len(hash)-1] = byte(number)
+	return hash
+}
+
+// model holds the generations of an index. The last is open.
+type model []modelGeneration
+
+type modelGeneration struct {
+	records map[Hash]string
+	time    int64
+}
+
+func (m *model) closeGeneration(closeTime int64) {
+	if last := &(*m)[len(*m)-1]; len(last.records) > 0 {
+		last.time = closeTime
+		*m = append(*m, modelGeneration{records: map[Hash]string{}})
+	}
+}
+
+func (m model) find(hash Hash) string {
+	for i := len(m) - 1; i >= 0; i-- {
+		if record, isFound := m[i].records[hash]; isFound {
+			return record
+		}
+	}
+	return ""
+}
+
+func readAllKeys(t *testing.T, reader writebuffer.Reader) map[string]string {
+	contents := map[string]string{}
+	for _, table := range []byte{testTables.Records, testTables.Summaries} {
+		testutil.RequireNoError(t, reader.Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) (bool, error) {
+			contents[string(key)] = string(value)
+			return true, nil
+		}))
+	}
+	return contents
+}
+
+// One of two replicas flushes and restarts at random times. Odd seeds close so often that segments end by their generations.
+func TestIndexMatchesAModelAcrossRestarts(t *testing.T) {
+	for seed := range uint64(4) {
+		random, expected, now := rand.New(rand.NewPCG(seed, 1)), model{{records: map[Hash]string{}}}, int64(0)
+		buffers := [2]*writebuffer.Buffer{buffertest.Open(t, vfs.NewMem()), buffertest.Open(t, vfs.NewMem())}
+		replicas := [2]*Index{testutil.Must(Load(buffers[0], testTables)), testutil.Must(Load(buffers[1], testTables))}
+		applyToBoth := func(change func(*Index, *writebuffer.Buffer)) {
+			for i, buffer := range buffers {
+				testutil.RequireNoError(t, buffer.Update(func() error {
+					change(replicas[i], buffer)
+					return nil
+				}))
+			}
+		}
+		for step := range 40_000 {
+			hash, record := hashNumber(random.IntN(20_000)), fmt.Sprint(step)
+			for i, replica := range replicas {
+				if actual, err := replica.Find(buffers[i].Latest(), hash); err != nil || string(actual) != expected.find(hash) {
+					t.Fatalf("seed %d, step %d: replica %d finds %q with the error %v, expected %q", seed, step, i, actual, err, expected.find(hash))
+				}
+			}
+			switch choice := random.IntN(20_000); {
+			case choice < 4:
+				testutil.RequireNoError(t, buffers[1].Flush())
+				replicas[1] = testutil.Must(Load(buffers[1], testTables))
+			case choice < 6:
+				cutoff := now - random.Int64N(30_000)
+				applyToBoth(func(x *Index, buffer *writebuffer.Buffer) { x.DeleteBefore(buffer, cutoff) })
+				var retained model
+				for i, generation := range expected {
+					if generation.time >= cutoff || i == len(expected)-1 {
+						retained = append(retained, generation)
+					}
+				}
+				expected = retained
+			case choice < 7:
+				now -= 5000
+			case choice < 8+int(seed%2)*2000:
+				applyToBoth(func(x *Index, buffer *writebuffer.Buffer) { x.CloseGeneration(buffer, now) })
+				expected.closeGeneration(now)
+			default:
+				now++
+				applyToBoth(func(x *Index, buffer *writebuffer.Buffer) { x.Put(buffer, hash, []byte(record), now) })
+				if open := expected[len(expected)-1].records; len(open) == generationSize-1 && open[hash] == "" {
+					open[hash] = record
+					expected.closeGeneration(now)
+				} else {
+					open[hash] = record
+				}
+			}
+		}
+		if !maps.Equal(readAllKeys(t, buffers[0]), readAllKeys(t, buffers[1])) {
+			t.Errorf("seed %d: the replicas have different keys", seed)
+		}
+		applyToBoth(func(x *Index, buffer *writebuffer.Buffer) {
+			x.CloseGeneration(buffer, now)
+			x.DeleteBefore(buffer, 1<<40)
+			if keyCount, segmentCount := len(readAllKeys(t, buffer)), len(*x.segments.Load()); keyCount != 1 || segmentCount != 1 {
+				t.Errorf("seed %d: %d keys and %d segments remain, expected 1 of each", seed, keyCount, segmentCount)
+			}
+		})
+	}
+}
+
+type countingReader struct {
+	writebuffer.Reader
+	getCount int
+}
+
+func (r *countingReader) Get(key []byte) ([]byte, error) {
+	r.getCount++
+	return r.Reader.Get(key)
+}
+
+func TestLookupOfAnAbsentHashReadsNothing(t *testing.T) {
+	const recordCount = 200_000
+	buffer := buffertest.Open(t, vfs.NewMem())
+	x, reader := testutil.Must(Load(buffer, testTables)), &countingReader{Reader: buffer}
+	for number := range recordCount {
+		x.Put(buffer, hashNumber(2*number), nil, 0)
+	}
+	for number := range recordCount {
+		testutil.Must(x.Find(reader, hashNumber(2*(recordCount+number))))
+	}
+	if reader.getCount > recordCount/10_000 {
+		t.Errorf("%d lookups made %d reads", recordCount, reader.getCount)
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add([]byte("B"), []byte("1234"))
+	f.Add([]byte("B\xff\xff\xff\xff"), []byte("12345678abcdef"))
+	f.Add([]byte("A\x00\x00\x00\x00123456789012"), []byte("record"))
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		if len(key) == 0 || len(key) > 100 {
+			return
+		}
+		buffer := buffertest.Open(t, vfs.NewMem())
+		buffer.Set(key, value)
+		if x, err := Load(buffer, testTables); err == nil {
+			x.Put(buffer, Hash{}, []byte("record"), 0)
+			testutil.Must(x.Find(buffer, Hash{}))
+		}
+	})
+}
