@@ -355,9 +355,19 @@ func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
 	f := newFixture(t)
 	accepted := f.createReadyOrder("a.test")
 	f.stalled = true
-	for range oldBacklogLimit {
-		f.finalize(f.createOrder("a.test"), "key")
+	finalizedCount := 0
+	for range oldBacklogLimit { // One after the other, they would take most of maxBacklogAge.
+		shardapi.CreateOrder.Go(f.caller, f.newOrderRequest("a.test"), 10*time.Second, func(reply *shardapi.OrderReply, err error) {
+			testutil.RequireNoError(t, err)
+			request := f.newFinalizeRequest(&reply.State.Order, shardapi.FinalizationSequenced, "key")
+			shardapi.FinalizeOrder.Go(f.caller, request, 10*time.Second, func(_ *shardapi.OrderReply, err error) {
+				testutil.RequireNoError(t, err)
+				finalizedCount++
+			})
+		})
+		f.world.Run(100 * time.Microsecond)
 	}
+	f.world.RunUntil(time.Minute, func() bool { return finalizedCount == oldBacklogLimit })
 	f.createOrder("young.test")
 	checkBacklog := func(minStallTime, maxStallTime time.Duration, isFull bool) {
 		t.Helper()
