@@ -135,6 +135,7 @@ func (x *Index) Find(reader writebuffer.Reader, hash Hash) ([]byte, error) {
 	for _, searched := range *x.segments.Load() {
 		generations = searched.appendGenerations(generations, t)
 	}
+	slices.Sort(generations) // A false match may follow a later generation in the probe sequence.
 	for i := len(generations) - 1; i >= 0 && generations[i] >= x.firstNumber.Load(); i-- {
 		if record, err := reader.Get(x.makeRecordKey(generations[i], hash)); record != nil || err != nil {
 			return record, err

@@ -124,6 +124,38 @@ func TestIndexMatchesAModelAcrossRestarts(t *testing.T) {
 	}
 }
 
+// makeCollidingHash returns a hash with a fixed fingerprint whose first slot in the smallest segment is slot.
+func makeCollidingHash(slot uint64) (hash Hash) {
+	const slotCount = minSegmentRecords * 5 / 4
+	binary.BigEndian.PutUint64(hash[:], ((slot<<positionBits/slotCount+1)<<fingerprintBits|7)<<16)
+	return hash
+}
+
+// The false match lies after the true one in the probe sequence, but belongs to an earlier generation.
+func TestFalseMatchOfAnEarlierGenerationHidesNoRecord(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		buffer, tables := buffertest.Open(t, vfs.NewMem()), Tables{Records: 'R', Summaries: 'S'}
+		index, searched := testutil.Must(Load(buffer, tables)), makeCollidingHash(100)
+		testutil.RequireNoError(t, buffer.Update(func() error {
+			if !isDeleted {
+				index.Put(buffer, searched, []byte("old"), 1) // slot 100
+			}
+			index.Put(buffer, makeCollidingHash(map[bool]uint64{false: 102, true: 101}[isDeleted]), []byte("other"), 1)
+			index.CloseGeneration(buffer, 1)
+			index.Put(buffer, searched, []byte("new"), 2)
+			if isDeleted {
+				index.DeleteBefore(buffer, 2)
+			}
+			return nil
+		}))
+		for name, replica := range map[string]*Index{"running": index, "restarted": testutil.Must(Load(buffer, tables))} {
+			if record := testutil.Must(replica.Find(buffer, searched)); string(record) != "new" {
+				t.Errorf("deleted: %t: the %s replica finds %q, expected \"new\"", isDeleted, name, record)
+			}
+		}
+	}
+}
+
 type countingReader struct {
 	writebuffer.Reader
 	getCount int

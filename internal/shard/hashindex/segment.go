@@ -66,7 +66,7 @@ func (s *segment) findFreeSlot(t tag, generation uint32) (slot *uint32, value ui
 	return &slots[index], fingerprint<<offsetBits | (generation - s.first)
 }
 
-// appendGenerations appends the generations that may contain t, in ascending order.
+// appendGenerations appends the generations that may contain t.
 func (s *segment) appendGenerations(generations []uint32, t tag) []uint32 {
 	defer runtime.KeepAlive(s.slots)
 	slots := s.slots.Items
