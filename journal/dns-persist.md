@@ -1,5 +1,3 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
-
 # dns-persist-01
 
 ## Which record

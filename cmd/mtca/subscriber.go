@@ -106,6 +106,7 @@ type subscriberFlags struct {
 	DeployHook    string        `placeholder:"COMMAND" help:"Shell command to run after the files change. It is repeated until it succeeds."`
 	CheckInterval time.Duration `default:"6h" help:"Longest time between two checks or retries of a daemon or proxy, whatever the server's Retry-After."`
 	DNSHook       string        `xor:"solver" placeholder:"PROGRAM" help:"Answer dns-01 by running \"PROGRAM add|remove NAME VALUE\", which returns once the TXT record is visible."`
+	DNSPersist    bool          `xor:"solver" help:"Use dns-persist-01, which needs one lasting TXT record per name. A failed validation prints the records."`
 }
 
 // buildConfig leaves Solver nil if the challenge type is http-01.
@@ -174,12 +175,14 @@ func readMACKey(path string) ([]byte, error) {
 // selectDNSSolver returns nil unless the flags or the names call for a DNS challenge.
 func (f *subscriberFlags) selectDNSSolver() (acmeclient.Solver, error) {
 	switch {
+	case f.DNSPersist:
+		return acmeclient.PersistSolver{}, nil
 	case f.DNSHook != "":
 		return acmeclient.NewHookSolver(f.DNSHook, os.Stderr), nil
 	case !slices.ContainsFunc(f.Names, func(name string) bool { return strings.HasPrefix(name, "*.") }):
 		return nil, nil
 	case f.endpoints == nil || f.endpoints.DNSControlURL == "":
-		return nil, errors.New("a wildcard name needs dns-01; pass --dns-hook")
+		return nil, errors.New("a wildcard name needs dns-01; pass --dns-hook or --dns-persist")
 	}
 	control := testdns.ControlClient{URL: f.endpoints.DNSControlURL}
 	return acmeclient.DNSSolver{Output: os.Stderr, ChangeRecord: func(ctx context.Context, action, name, value string) error {

@@ -44,7 +44,9 @@ func (c *Challenge) AppendJSON(text []byte) []byte {
 	text = appendMember(text, `,"status":`, c.Status)
 	text = appendMember(text, `,"token":`, c.Token)
 	text = appendOptionalTime(text, `,"validated":`, c.Validated)
-	return append(appendOptionalError(text, c.Error), '}')
+	text = appendOptionalMember(appendOptionalError(text, c.Error), `,"accounturi":`, c.AccountURI)
+	text = appendOptionalList(text, `,"issuer-domain-names":[`, c.URIIssuerNames)
+	return append(appendOptionalList(text, `,"issuerDomainNames":[`, c.IssuerDomainNames), '}')
 }
 
 func appendIdentifiers(text []byte, identifiers []Identifier) []byte {
@@ -53,6 +55,13 @@ func appendIdentifiers(text []byte, identifiers []Identifier) []byte {
 		text = identifier.appendJSON(appendSeparator(text, index))
 	}
 	return append(text, ']')
+}
+
+func appendOptionalList(text []byte, prefix string, values []string) []byte {
+	if len(values) == 0 {
+		return text
+	}
+	return appendList(text, prefix, values)
 }
 
 func appendList(text []byte, prefix string, values []string) []byte {

@@ -52,6 +52,7 @@ func FuzzAppendJSONAgreesWithMarshal(f *testing.F) {
 		identifier, problem, list := Identifier{IdentifierType(first), second}, NewProblem(Malformed, "%s", first), []string{first, second}
 		challenge := Challenge{
 			Type: ChallengeType(first), URL: second, Status: Status(first), Token: second, Validated: instant, Error: problem,
+			AccountURI: first, URIIssuerNames: list[:len(first)%3], IssuerDomainNames: list[:len(second)%3],
 		}
 		for _, object := range []interface{ AppendJSON([]byte) []byte }{
 			&challenge,

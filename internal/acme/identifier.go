@@ -31,12 +31,13 @@ func (i Identifier) SplitWildcard() (base Identifier, wildcard bool) {
 // ChallengeType names a validation method.
 type ChallengeType string
 
-// Challenge types (RFC 8555, Section 8; RFC 8737; draft-ietf-acme-dns-account-label).
+// Challenge types (RFC 8555, Section 8; RFC 8737; draft-ietf-acme-dns-account-label; draft-ietf-acme-dns-persist).
 const (
 	ChallengeHTTP01       ChallengeType = "http-01"
 	ChallengeDNS01        ChallengeType = "dns-01"
 	ChallengeTLSALPN01    ChallengeType = "tls-alpn-01"
 	ChallengeDNSAccount01 ChallengeType = "dns-account-01"
+	ChallengeDNSPersist01 ChallengeType = "dns-persist-01"
 )
 
 // Status is the status of an account, order, authorization or challenge (RFC 8555, Section 7.1.6).

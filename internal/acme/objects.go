@@ -33,6 +33,7 @@ type DirectoryMeta struct {
 	TermsOfService          string            `json:"termsOfService,omitempty"`
 	Website                 string            `json:"website,omitempty"`
 	CAAIdentities           []string          `json:"caaIdentities,omitempty"`
+	IssuerDomainNames       []string          `json:"issuerDomainNames,omitempty"`
 	ExternalAccountRequired bool              `json:"externalAccountRequired"`
 	Profiles                map[string]string `json:"profiles,omitempty"`
 }
@@ -106,6 +107,10 @@ type Challenge struct {
 	Token     string        `json:"token"`
 	Validated time.Time     `json:"validated,omitzero"`
 	Error     *Problem      `json:"error,omitempty"`
+	// For dns-persist-01, the first two members offer records with accounturi (draft -01), and the last with accountdigest (draft -04).
+	AccountURI        string   `json:"accounturi,omitempty"`
+	URIIssuerNames    []string `json:"issuer-domain-names,omitempty"`
+	IssuerDomainNames []string `json:"issuerDomainNames,omitempty"`
 }
 
 // RevocationRequest is the payload of revokeCert (RFC 8555, Section 7.6). Certificate is DER in base64url.

@@ -25,6 +25,7 @@ const (
 	Connection              ProblemType = problemNamespace + "connection"
 	DNS                     ProblemType = problemNamespace + "dns"
 	ExternalAccountRequired ProblemType = problemNamespace + "externalAccountRequired"
+	IncorrectResponse       ProblemType = problemNamespace + "incorrectResponse"
 	InvalidContact          ProblemType = problemNamespace + "invalidContact"
 	InvalidProfile          ProblemType = problemNamespace + "invalidProfile"
 	Malformed               ProblemType = problemNamespace + "malformed"

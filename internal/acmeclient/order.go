@@ -129,7 +129,7 @@ func (c *Client) AnswerChallenge(ctx context.Context, account *Account, authoriz
 		return func() {}, fmt.Errorf("server offers no %s challenge", solver.ChallengeType())
 	}
 	challenge := &authorization.Challenges[index]
-	if challenge.Token == "" || strings.Trim(challenge.Token, acme.Base64URLAlphabet) != "" {
+	if challenge.Token == "" && challenge.Type != acme.ChallengeDNSPersist01 || strings.Trim(challenge.Token, acme.Base64URLAlphabet) != "" {
 		return func() {}, fmt.Errorf("challenge token %q is not base64url", challenge.Token)
 	}
 	cleanUp, err = solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))

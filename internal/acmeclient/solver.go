@@ -139,3 +139,14 @@ func (s DNSSolver) Present(ctx context.Context, identifier acme.Identifier, _, k
 		}
 	}, s.ChangeRecord(ctx, "add", name, value)
 }
+
+// PersistSolver answers dns-persist-01, whose records the subscriber has published beforehand.
+type PersistSolver struct{}
+
+// ChallengeType implements Solver.
+func (PersistSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeDNSPersist01 }
+
+// Present implements Solver.
+func (PersistSolver) Present(context.Context, acme.Identifier, string, string) (func(), error) {
+	return func() {}, nil
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -45,6 +46,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	r.client.Retry = true // An abandoned order would waste its validations or its certificate.
 	wasFinalized := order.Status == acme.StatusProcessing || order.Status == acme.StatusValid
 	if err := r.client.Authorize(ctx, r.account, order, r.Solver); err != nil {
+		r.printPersistentRecords(request.Identifiers)
 		return nil, err
 	}
 	if err = r.finalizeOrder(ctx, order, &template); isCompromiseReport(err) {
@@ -104,6 +106,23 @@ func (r *requester) isResumedCertificateOutdated(ctx context.Context, leaf *x509
 	}
 	info, _, err := r.fetchRenewalInfoWith(ctx, id, r.client.SendWithRetries)
 	return err == nil && info.SuggestedWindow.End.Before(time.Now()), err
+}
+
+// printPersistentRecords shows, in zone file syntax, what dns-persist-01 needs for the account.
+func (r *requester) printPersistentRecords(identifiers []acme.Identifier) {
+	issuers := r.client.Directory.Meta.CAAIdentities
+	if r.Solver.ChallengeType() != acme.ChallengeDNSPersist01 || len(issuers) == 0 {
+		return
+	}
+	fmt.Fprintln(r.Output, "dns-persist-01 needs these records:")
+	for _, identifier := range identifiers {
+		if slices.Contains(r.Names, "*."+identifier.Value) {
+			continue // The wildcard's record covers it.
+		}
+		name, _ := identifier.GetPersistName(0)
+		_, isWildcard := identifier.SplitWildcard()
+		fmt.Fprintf(r.Output, "%s. IN TXT %q\n", name, acme.FormatPersistValue(issuers[0], r.account.URL, isWildcard))
+	}
 }
 
 // createOrder omits "replaces" if the server rejects it, as when the order of a failed run holds it, or the certificate is another account's.

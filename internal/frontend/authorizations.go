@@ -94,14 +94,18 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 	if !slices.Contains(validation.ChallengeTypes(current.Identifier), challengeType) {
 		return newNotFound("challenge")
 	}
+	var attempt shardapi.Validation
 	if len(e.payload) > 0 {
-		if err := e.decodePayload(&struct{}{}); err != nil {
+		if attempt, err = parseAttempt(e, current, challengeType); err != nil {
 			return err
 		}
 	}
 	if len(e.payload) == 0 || current.Validation.Stage != shardapi.ValidationPending {
 		current = f.resumeValidation(e, id, current)
-	} else if current, err = f.startValidation(e, id, current, challengeType); err != nil {
+	} else if current, err = f.startValidation(e, id, current, attempt); err != nil {
+		return err
+	}
+	if err := checkSameAncestor(&attempt, &current.Validation); err != nil {
 		return err
 	}
 	if status := current.CurrentStatus(); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
@@ -115,12 +119,12 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 
 // startValidation holds the response until the validation is final. An expired authorization stays as it is.
 func (f *Frontend) startValidation(
-	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType,
+	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation,
 ) (*shardapi.AuthorizationReply, error) {
 	if current.CurrentStatus() != acme.StatusPending {
 		return current, nil
 	}
-	return f.newValidationJob(e.account, current.Order, id, current.Identifier, shardapi.Validation{Type: challengeType}).start(f, e)()
+	return f.newValidationJob(e.account, current.Order, id, current.Identifier, attempt).start(f, e)()
 }
 
 // resumeValidation holds a poll until a started validation is final. The frontend that started
@@ -145,7 +149,7 @@ func isValidationRunning(order *shardapi.Order, v *shardapi.Validation, now time
 	return v.Stage == shardapi.ValidationStarted && v.Status(order, now) == acme.StatusPending
 }
 
-// newValidationJob takes the type from started, and the thumbprint too if it has one, so that a key change
+// newValidationJob takes the type and the ancestor from started, and the thumbprint too if it has one, so that a key change
 // does not affect a challenge in progress (RFC 8555, Section 7.3.5).
 func (f *Frontend) newValidationJob(
 	owner *account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, started shardapi.Validation,
@@ -157,11 +161,11 @@ func (f *Frontend) newValidationJob(
 		lastFailure: lastFailure,
 		isResumed:   started.Stage == shardapi.ValidationStarted,
 		fail: func(problem *acme.Problem) (*reply, error) {
-			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}, nil, commitTimeout)
+			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, SkippedLabelCount: started.SkippedLabelCount}, nil, commitTimeout)
 		},
 		key: jobKey{order: id.Order, index: id.Index},
 		markStarted: func(timeout time.Duration) (*reply, error) {
-			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint}, nil, timeout)
+			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint, SkippedLabelCount: started.SkippedLabelCount}, nil, timeout)
 		},
 		reserve: func(e *exchange) (*quota.Event, error) { return f.reserveValidation(e, order, id, identifier) },
 		check: func(ctx context.Context, reservation *quota.Event) (func() (*reply, error), error) {
@@ -170,13 +174,20 @@ func (f *Frontend) newValidationJob(
 			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
 				Identifier: identifier, Type: challengeType, Token: token,
 				KeyAuthorization: token + "." + thumbprint, AccountURL: owner.url, LastFailure: lastFailure,
+				SkippedLabelCount: started.SkippedLabelCount, RequiredUntil: result.Time + int64(minPersistence.Seconds()),
+				AcceptDigest: len(f.settings.Load().Meta.IssuerDomainNames) > 0,
 			})
 			if problem != nil {
 				if validation.IsLocalFailure(problem) {
 					return nil, problem
 				}
 				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}
+			} else if challengeType == acme.ChallengeDNSPersist01 {
+				if err := applyPersistUntil(&result, evidence); err != nil {
+					return nil, err
+				}
 			}
+			result.SkippedLabelCount = started.SkippedLabelCount
 			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, f.config.Clock.Now()))).Inc()
 			return func() (*reply, error) {
 				if result.Stage == shardapi.ValidationFailed {
@@ -231,6 +242,10 @@ func (f *Frontend) describeChallenge(
 	object := acme.Challenge{
 		Type: challengeType, URL: f.urls.formatChallenge(id, challengeType),
 		Status: acme.StatusPending, Token: token,
+	}
+	if challengeType == acme.ChallengeDNSPersist01 {
+		meta := &f.settings.Load().Meta
+		object.AccountURI, object.URIIssuerNames, object.IssuerDomainNames = e.account.url, meta.CAAIdentities, meta.IssuerDomainNames
 	}
 	switch result := &current.Validation; {
 	case result.Type != challengeType:

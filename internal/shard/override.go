@@ -41,7 +41,7 @@ func (s *state) skipOverriddenValidations(reader writebuffer.Reader, record *ind
 			return nil, err
 		}
 		if !predatesOverride(&source.order, overrideID) {
-			return &indexRecord{Time: source.validations[id.Index].Validation.Time, ID: id}, nil
+			return &indexRecord{Time: source.validations[id.Index].Validation.GetLifetimeStart(), ID: id}, nil
 		}
 		id = source.validations[id.Index].Previous
 	}

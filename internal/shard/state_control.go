@@ -34,7 +34,7 @@ func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.
 // indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.
 // No later authorization links to those that it skips, so each is skipped once.
 func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash hashindex.Hash, deactivated *validationRecord) error {
-	next := indexRecord{Time: deactivated.Validation.Time}
+	next := indexRecord{Time: deactivated.Validation.GetLifetimeStart()}
 	for id := deactivated.Previous; id != nil && next.ID == nil; {
 		source, err := s.getAuthorization(batch, *id)
 		if err != nil {
@@ -45,7 +45,7 @@ func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash has
 		}
 		record := &source.validations[id.Index]
 		if record.Validation.Stage == shardapi.ValidationSucceeded {
-			next = indexRecord{Time: record.Validation.Time, ID: id}
+			next = indexRecord{Time: record.Validation.GetLifetimeStart(), ID: id}
 		}
 		id = record.Previous
 	}

@@ -144,7 +144,7 @@ func (s *state) recordValidation(batch *writebuffer.Buffer, now time.Time, reque
 	case err != nil:
 		return err
 	case next.Stage == shardapi.ValidationSucceeded:
-		return s.putIndexRecord(batch, now, s.indexes.Load().controls, hash, &indexRecord{Time: next.Time, ID: &request.ID})
+		return s.putIndexRecord(batch, now, s.indexes.Load().controls, hash, &indexRecord{Time: next.GetLifetimeStart(), ID: &request.ID})
 	case next.Stage == shardapi.ValidationDeactivated && latest != nil && latest.ID != nil && *latest.ID == request.ID:
 		return s.indexPrevious(batch, now, hash, record)
 	}

@@ -89,7 +89,7 @@ func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) [
 func (s *Server) appendAnswers(response, name []byte, recordType uint16) (_ []byte, responseCode int) {
 	ownerOffset := headerSize
 	for range maxAliasCount {
-		if string(name) != "test" && !bytes.HasSuffix(name, []byte(".test")) {
+		if string(name) != "test" && !bytes.HasSuffix(name, []byte(".test")) && !bytes.HasSuffix(name, []byte(".arpa")) {
 			return response, dns.RcodeRefused
 		}
 		records, responseCode := s.findRecords(name, recordType)

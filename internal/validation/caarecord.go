@@ -82,12 +82,11 @@ func (c *caaIssuance) checkParameters(parameters string) error {
 	}
 	var hasAccount, hasMethods bool
 	for parameter := range strings.SplitSeq(parameters, ";") {
-		tag, value, found := strings.Cut(parameter, "=")
-		tag, value = strings.Trim(tag, caaWhiteSpace), strings.Trim(value, caaWhiteSpace)
-		if !found || !isCAALabel(tag) || strings.ContainsFunc(value, isNotVisibleASCII) {
-			return fmt.Errorf("the parameter %q is malformed", truncateText(parameter))
+		tag, value, err := parseIssueParameter(parameter)
+		if err != nil {
+			return err
 		}
-		switch strings.ToLower(tag) {
+		switch tag {
 		case "accounturi":
 			if hasAccount {
 				return errors.New("the accounturi parameter is repeated")
@@ -107,6 +106,16 @@ func (c *caaIssuance) checkParameters(parameters string) error {
 	return nil
 }
 
+// parseIssueParameter parses one parameter of an issue-value (RFC 8659, Section 4.2), and returns its tag in lower case.
+func parseIssueParameter(parameter string) (tag, value string, _ error) {
+	tag, value, found := strings.Cut(parameter, "=")
+	tag, value = strings.Trim(tag, caaWhiteSpace), strings.Trim(value, caaWhiteSpace)
+	if !found || !isCAALabel(tag) || strings.ContainsFunc(value, isNotVisibleASCII) {
+		return "", "", fmt.Errorf("the parameter %q is malformed", truncateText(parameter))
+	}
+	return strings.ToLower(tag), value, nil
+}
+
 // isMethodLabel reports whether label names the validation method, by its challenge type or by its
 // subsection of the Baseline Requirements, Section 3.2.2.4 (see Section 4.2.2.1.2).
 func (c *caaIssuance) isMethodLabel(label string) bool {
@@ -119,6 +128,8 @@ func (c *caaIssuance) isMethodLabel(label string) bool {
 		return c.method == acme.ChallengeTLSALPN01
 	case "ca-tbr-21":
 		return c.method == acme.ChallengeDNSAccount01
+	case "ca-tbr-22":
+		return c.method == acme.ChallengeDNSPersist01
 	default:
 		return label == string(c.method)
 	}

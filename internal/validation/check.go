@@ -104,6 +104,8 @@ func (c *check) runSteps() *acme.Problem {
 		return c.validateHTTP(&c.challenge)
 	case string(acme.ChallengeTLSALPN01):
 		return c.validateTLSALPN(&c.challenge)
+	case string(acme.ChallengeDNSPersist01):
+		return c.validatePersistentRecord(&c.challenge)
 	default:
 		return c.validateDNS(&c.challenge)
 	}

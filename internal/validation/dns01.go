@@ -22,7 +22,7 @@ func (c *check) validateDNS(request *Request) *acme.Problem {
 	}
 	digest := sha256.Sum256([]byte(request.KeyAuthorization))
 	expected := base64.RawURLEncoding.EncodeToString(digest[:])
-	answer, err := c.lookUpText(name, expected)
+	answer, err := c.lookUpCurrentText(name, expected)
 	switch {
 	case err != nil:
 		return newNetworkProblem(acme.DNS, err, "looking up the TXT records of %s", name)
@@ -38,14 +38,18 @@ func (c *check) validateDNS(request *Request) *acme.Problem {
 	return nil
 }
 
-// lookUpText returns the TXT records of name. An answer without expected may be one that a resolver cached for an earlier
+func (c *check) lookUpText(name string) (resolver.Answer, error) {
+	lookup := c.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT})
+	c.waitForLookup(lookup, time.Now().Add(c.getStepTimeout()))
+	return c.getAnswer(name, lookup)
+}
+
+// lookUpCurrentText returns the TXT records of name. An answer without expected may be one that a resolver cached for an earlier
 // challenge, so the lookup is repeated, once for each resolver, while the answer expires within the timeout of one step.
-func (c *check) lookUpText(name, expected string) (resolver.Answer, error) {
+func (c *check) lookUpCurrentText(name, expected string) (resolver.Answer, error) {
 	deadline := time.Now().Add(c.getStepTimeout())
 	for remainingCount := len(c.config.Resolvers); ; remainingCount-- {
-		lookup := c.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT})
-		c.waitForLookup(lookup, time.Now().Add(c.getStepTimeout()))
-		answer, err := c.getAnswer(name, lookup)
+		answer, err := c.lookUpText(name)
 		if len(answer.Texts) == 0 || slices.Contains(answer.Texts, expected) || remainingCount == 0 || answer.TTL >= time.Until(deadline) {
 			return answer, err
 		}

@@ -19,6 +19,12 @@ type Request struct {
 	Token            string
 	KeyAuthorization string
 	AccountURL       string
+	// The next three fields are for dns-persist-01. SkippedLabelCount selects an ancestor of Identifier, and a record must
+	// persist until RequiredUntil, in Unix seconds.
+	SkippedLabelCount uint8
+	RequiredUntil     int64
+	// AcceptDigest lets the record name the account by accountdigest, which the Baseline Requirements do not.
+	AcceptDigest bool
 	// LastFailure, if not nil, receives the problem of each attempt after which the validation continues.
 	LastFailure *atomic.Pointer[acme.Problem] `msg:"-"`
 }
@@ -64,6 +70,8 @@ type Evidence struct {
 	// Perspectives names the remote perspectives that formed the quorum, of PerspectiveCount asked.
 	Perspectives     []string `json:"perspectives,omitempty"`
 	PerspectiveCount int      `json:"perspective_count,omitzero"`
+	// PersistUntil is that parameter of the record of dns-persist-01, or 0.
+	PersistUntil int64 `json:"persist_until,omitzero"`
 }
 
 // Connection is one connection to the subscriber.

@@ -309,8 +309,8 @@ func (z Connection) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendString(o, z.Method)
@@ -335,6 +335,7 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Perspectives[za0003])
 	}
 	o = msgp.AppendInt(o, z.PerspectiveCount)
+	o = msgp.AppendInt64(o, z.PersistUntil)
 	return
 }
 
@@ -488,6 +489,14 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PersistUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PersistUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -514,7 +523,7 @@ func (z *Evidence) Msgsize() (s int) {
 	for za0003 := range z.Perspectives {
 		s += msgp.StringPrefixSize + len(z.Perspectives[za0003])
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.Int64Size
 	return
 }
 
@@ -607,8 +616,8 @@ func (z *RecordSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Identifier.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Identifier")
@@ -622,6 +631,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Token)
 	o = msgp.AppendString(o, z.KeyAuthorization)
 	o = msgp.AppendString(o, z.AccountURL)
+	o = msgp.AppendUint8(o, z.SkippedLabelCount)
+	o = msgp.AppendInt64(o, z.RequiredUntil)
+	o = msgp.AppendBool(o, z.AcceptDigest)
 	return
 }
 
@@ -674,6 +686,30 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkippedLabelCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedLabelCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequiredUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiredUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AcceptDigest, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -688,7 +724,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + z.Identifier.Msgsize() + z.Type.Msgsize() + msgp.StringPrefixSize + len(z.Token) + msgp.StringPrefixSize + len(z.KeyAuthorization) + msgp.StringPrefixSize + len(z.AccountURL)
+	s = 1 + z.Identifier.Msgsize() + z.Type.Msgsize() + msgp.StringPrefixSize + len(z.Token) + msgp.StringPrefixSize + len(z.KeyAuthorization) + msgp.StringPrefixSize + len(z.AccountURL) + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

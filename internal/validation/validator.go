@@ -1,5 +1,5 @@
 // Package validation checks control of identifiers (RFC 8555, Section 8; RFC 8737; RFC 8738;
-// draft-ietf-acme-dns-account-label) and CAA records (RFC 8659; RFC 8657).
+// draft-ietf-acme-dns-account-label; draft-ietf-acme-dns-persist) and CAA records (RFC 8659; RFC 8657).
 package validation
 
 import (
@@ -79,12 +79,12 @@ func (v *Validator) Close() {
 // ChallengeTypes returns the methods that can validate identifier.
 func ChallengeTypes(identifier acme.Identifier) []acme.ChallengeType {
 	if identifier.Type == acme.IdentifierIP {
-		return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeTLSALPN01}
+		return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeTLSALPN01, acme.ChallengeDNSPersist01}
 	}
 	if _, wildcard := identifier.SplitWildcard(); wildcard {
-		return []acme.ChallengeType{acme.ChallengeDNS01, acme.ChallengeDNSAccount01}
+		return []acme.ChallengeType{acme.ChallengeDNS01, acme.ChallengeDNSAccount01, acme.ChallengeDNSPersist01}
 	}
-	return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeDNS01, acme.ChallengeTLSALPN01, acme.ChallengeDNSAccount01}
+	return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeDNS01, acme.ChallengeTLSALPN01, acme.ChallengeDNSAccount01, acme.ChallengeDNSPersist01}
 }
 
 // Validate performs one challenge. It returns evidence for DecodeEvidence, or a problem. A problem

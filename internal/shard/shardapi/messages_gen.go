@@ -4389,8 +4389,8 @@ func (z *Thumbprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendString(o, string(z.Type))
 	o = msgp.AppendInt64(o, z.Time)
@@ -4405,6 +4405,8 @@ func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, uint32(z.Job))
 	o = msgp.AppendString(o, z.Thumbprint)
+	o = msgp.AppendUint8(o, z.SkippedLabelCount)
+	o = msgp.AppendUint16(o, z.Shortening)
 	return
 }
 
@@ -4488,6 +4490,22 @@ func (z *Validation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkippedLabelCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedLabelCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shortening, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortening")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4508,7 +4526,7 @@ func (z *Validation) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.Thumbprint)
+	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.Thumbprint) + msgp.Uint8Size + msgp.Uint16Size
 	return
 }
 

@@ -105,6 +105,18 @@ type Validation struct {
 	Job     JobID // unused; format version 2 stored it in ValidationFailed
 	// Thumbprint is that of the account key which answered the challenge, in base64url. It is set in ValidationStarted.
 	Thumbprint string
+	// SkippedLabelCount selects the ancestor of the identifier at which dns-persist-01 validates.
+	SkippedLabelCount uint8
+	// Shortening is the number of seconds by which that record's persistUntil precedes the end of the SigningReserve, or 0.
+	Shortening uint16
+}
+
+// GetLifetimeStart returns the Unix time from which ValidationLifetime and ReusePeriod count after a successful validation.
+func (v *Validation) GetLifetimeStart() int64 { return v.Time - int64(v.Shortening) }
+
+// LimitLifetime makes the SigningReserve end by the Unix time until, which is not before v.Time.
+func (v *Validation) LimitLifetime(until int64) {
+	v.Shortening = uint16(max(v.Time+int64((ValidationLifetime+SigningReserve).Seconds())-until, 0))
 }
 
 // JobID is a nonzero random number that is stored with a finalization. Several frontends may run the same
@@ -117,7 +129,7 @@ func NewJobID() JobID { return JobID(rand.Uint32() | 1) }
 // Expiry returns when the authorization ends. order is the order that created it.
 func (v *Validation) Expiry(order *Order) time.Time {
 	if v.Time != 0 {
-		return time.Unix(v.Time, 0).Add(ValidationLifetime)
+		return time.Unix(v.GetLifetimeStart(), 0).Add(ValidationLifetime)
 	}
 	return order.Expiry()
 }
