@@ -3,7 +3,7 @@ package ecverify
 // maxTermCount is the largest blockCount * spacing of any comb.
 const maxTermCount = 64
 
-// combShape divides a scalar's bits among blocks of teeth that are spacing bits apart. The product of
+// combShape divides a scalar's bits among blocks of up to 16 teeth that are spacing bits apart. The product of
 // the three is at least the size of the group order in bits. A multiplication takes spacing-1
 // doublings and blockCount*spacing additions, from blockCount << (toothCount-1) entries.
 type combShape struct {
@@ -36,9 +36,7 @@ func (c *curve[P, T]) buildComb(point *P, shape combShape) *comb[T] {
 	c.set(&teeth[0], point)
 	for index := 1; index < len(teeth); index++ {
 		c.set(&teeth[index], &teeth[index-1])
-		for range shape.spacing {
-			c.double(&teeth[index])
-		}
+		c.double(&teeth[index], shape.spacing)
 	}
 	for block := range shape.blockCount {
 		c.sumTeeth(sums[block*blockSize:][:blockSize], teeth[block*shape.toothCount:][:shape.toothCount])
@@ -51,14 +49,15 @@ func (c *curve[P, T]) sumTeeth(sums, teeth []P) {
 	last := len(teeth) - 1
 	c.set(&sums[0], &teeth[0])
 	for index := 1; index < last; index++ {
-		c.add(&sums[0], &sums[0], &teeth[index])
+		c.add(&sums[0], &teeth[index])
 	}
 	c.negate(&sums[0])
-	c.add(&sums[0], &sums[0], &teeth[last])
+	c.add(&sums[0], &teeth[last])
 	for tooth := range last {
-		c.double(&teeth[tooth]) // Changing the sign of a tooth adds it twice.
+		c.double(&teeth[tooth], 1) // Changing the sign of a tooth adds it twice.
 		for index := range 1 << tooth {
-			c.add(&sums[index|1<<tooth], &sums[index], &teeth[tooth])
+			c.set(&sums[index|1<<tooth], &sums[index])
+			c.add(&sums[index|1<<tooth], &teeth[tooth])
 		}
 	}
 }
@@ -69,16 +68,16 @@ func (c *comb[T]) selectTerms(terms *combTerms[T], factor scalar) {
 	factor.setBit(c.blockCount * c.toothCount * c.spacing)
 	blockSize := 1 << (c.toothCount - 1)
 	var indexes [maxTermCount]int
-	for round := range c.spacing {
-		for block := range c.blockCount {
-			signs := 0
-			for tooth := range c.toothCount {
-				signs |= factor.getBit((block*c.toothCount+tooth)*c.spacing+round+1) << tooth
+	for block := range c.blockCount {
+		for firstRound := 0; firstRound < c.spacing; firstRound += 4 {
+			packed := factor.gatherBits(block*c.toothCount*c.spacing+firstRound+1, c.spacing, c.toothCount)
+			for round := firstRound; round < min(firstRound+4, c.spacing); round, packed = round+1, packed>>16 {
+				signs := int(uint16(packed))
+				lastSign := signs >> (c.toothCount - 1)
+				term := round*c.blockCount + block
+				indexes[term] = block*blockSize + (signs^(lastSign-1))&(blockSize-1)
+				terms.negative[term] = (lastSign == 0) != factor.negative
 			}
-			lastSign := signs >> (c.toothCount - 1)
-			term := round*c.blockCount + block
-			indexes[term] = block*blockSize + (signs^(lastSign-1))&(blockSize-1)
-			terms.negative[term] = (lastSign == 0) != factor.negative
 		}
 	}
 	// A loop of its own lets the cache misses overlap.

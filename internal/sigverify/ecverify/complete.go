@@ -40,11 +40,15 @@ func (c completeArithmetic[P]) parsePoint(point *P, encoded []byte) error {
 
 func (c completeArithmetic[P]) set(point, source *P) { c.allocate(point).Set(*source) }
 
-func (completeArithmetic[P]) double(point *P) { (*point).Double(*point) }
+func (completeArithmetic[P]) double(point *P, count int) {
+	for range count {
+		(*point).Double(*point)
+	}
+}
 
 func (completeArithmetic[P]) negate(point *P) { (*point).Negate(*point) }
 
-func (c completeArithmetic[P]) add(sum, a, b *P) { c.allocate(sum).Add(*a, *b) }
+func (completeArithmetic[P]) add(point, operand *P) { (*point).Add(*point, *operand) }
 
 func (completeArithmetic[P]) makeEntries(points []P) []P { return points }
 
@@ -61,12 +65,12 @@ func (c completeArithmetic[P]) setEntry(point, entry *P, negative bool) {
 
 func (c completeArithmetic[P]) addEntry(point, entry *P, negative bool) {
 	if !negative {
-		c.add(point, point, entry)
+		c.add(point, entry)
 		return
 	}
-	// Entries are shared and read-only: a - b is -(-a + b).
+	// The entry points to a shared value: a - b is -(-a + b).
 	c.negate(point)
-	c.add(point, point, entry)
+	c.add(point, entry)
 	c.negate(point)
 }
 

@@ -1,5 +1,5 @@
 // Package ecverify verifies ECDSA signatures on P-256 and P-384 (FIPS 186-5, Section 6.4.2), with
-// optional precomputed tables for a key. The point arithmetic is that of filippo.io/nistec; this
+// optional precomputed tables for a key. The point arithmetic is that of package adx or of filippo.io/nistec; this
 // package only chooses which points to add. It runs in variable time, so it is for public data only.
 package ecverify
 
@@ -8,9 +8,14 @@ import (
 	"crypto/elliptic"
 	"errors"
 	"math/big"
+	"math/bits"
+	"slices"
 	"sync"
 
 	"filippo.io/nistec"
+
+	"heliotrope.example/mtca/internal/sigverify/adx"
+	"heliotrope.example/mtca/internal/sigverify/modinv"
 )
 
 // Key is an immutable public key. It is safe for concurrent use.
@@ -44,16 +49,20 @@ type arithmetic[P, T any] interface {
 	parsePoint(point *P, encoded []byte) error
 	// set copies source. Assignment does not, because P may be a pointer.
 	set(point, source *P)
-	double(point *P)
+	// double doubles point count > 0 times.
+	double(point *P, count int)
 	negate(point *P)
-	add(sum, a, b *P)
+	// add adds operand, which must be another variable, to point.
+	add(point, operand *P)
 	// makeEntries may overwrite or keep points.
 	makeEntries(points []P) []T
 	getEntrySize() int
 	setEntry(point *P, entry *T, negative bool)
+	// addEntry may assign to *entry.
 	addEntry(point *P, entry *T, negative bool)
 	isInfinity(point *P) bool
 	// hasX reports whether the affine x-coordinate of a finite point is x, which is below the modulus.
+	// Afterwards point is valid only for further calls of hasX.
 	hasX(point *P, x *big.Int) bool
 }
 
@@ -62,6 +71,7 @@ type curve[P, T any] struct {
 	arithmetic[P, T]
 	standard       elliptic.Curve
 	order, modulus *big.Int
+	inverter       *modinv.Modulus // of order
 	byteSize       int
 	tableShapes    [2]combShape // by TableSize
 	generator      *comb[T]
@@ -70,7 +80,7 @@ type curve[P, T any] struct {
 
 // workspace holds the temporary values of one verification, so that it does not allocate them.
 type workspace[P, T any] struct {
-	r, s, digest, inverse, product, quotient big.Int
+	r, s, digest, inverse, product, quotient, remainder big.Int
 
 	sum                      P
 	hasSum                   bool // false while sum is the empty sum
@@ -78,28 +88,48 @@ type workspace[P, T any] struct {
 	keyTerms, generatorTerms combTerms[T]
 }
 
+// maxByteSize is the size of a scalar or a coordinate of P-384.
+const maxByteSize = 48
+
+func newP256[P, T any](operations arithmetic[P, T]) *curve[P, T] {
+	return newCurve(elliptic.P256(), operations, combShape{2, 16, 8}, combShape{1, 6, 43}, combShape{4, 8, 8})
+}
+
+func newP384[P, T any](operations arithmetic[P, T]) *curve[P, T] {
+	return newCurve(elliptic.P384(), operations, combShape{2, 13, 15}, combShape{1, 6, 64}, combShape{2, 9, 22})
+}
+
 var (
-	getP256 = sync.OnceValue(func() *curve[p256Point, p256Entry] {
-		return newCurve(elliptic.P256(), newP256Arithmetic(), combShape{2, 16, 8}, combShape{1, 6, 43}, combShape{2, 9, 15})
-	})
+	getP256 = sync.OnceValue(func() *curve[p256Point, p256Entry] { return newP256(newLibraryP256Arithmetic()) })
 	getP384 = sync.OnceValue(func() *curve[*nistec.P384Point, *nistec.P384Point] {
-		return newCurve(elliptic.P384(), completeArithmetic[*nistec.P384Point]{nistec.NewP384Point, 48},
-			combShape{2, 13, 15}, combShape{1, 6, 64}, combShape{2, 9, 22})
+		return newP384(completeArithmetic[*nistec.P384Point]{nistec.NewP384Point, maxByteSize})
+	})
+	getP256WithADX = sync.OnceValue(func() *curve[adx.Point[[4]uint64], adx.AffinePoint[[4]uint64]] {
+		return newP256(newJacobianArithmetic(elliptic.P256(), adx.P256, nistec.NewP256Point))
+	})
+	getP384WithADX = sync.OnceValue(func() *curve[adx.Point[[6]uint64], adx.AffinePoint[[6]uint64]] {
+		return newP384(newJacobianArithmetic(elliptic.P384(), adx.P384, nistec.NewP384Point))
 	})
 )
 
-// ParseP256 decodes an uncompressed P-256 point. The key keeps encoded.
+// ParseP256 decodes an uncompressed P-256 point for the arithmetic of nistec. The key keeps encoded.
 func ParseP256(encoded []byte) (Key, error) { return getP256().parseKey(encoded) }
 
-// ParseP384 decodes an uncompressed P-384 point. The key keeps encoded.
+// ParseP384 is ParseP256 for P-384.
 func ParseP384(encoded []byte) (Key, error) { return getP384().parseKey(encoded) }
+
+// ParseP256WithADX is ParseP256 for the arithmetic of package adx, which the processor must support.
+func ParseP256WithADX(encoded []byte) (Key, error) { return getP256WithADX().parseKey(encoded) }
+
+// ParseP384WithADX is ParseP256WithADX for P-384.
+func ParseP384WithADX(encoded []byte) (Key, error) { return getP384WithADX().parseKey(encoded) }
 
 // newCurve requires the spacing of generatorShape not to exceed that of the other shapes, because
 // the generator's comb shares the doublings of the key's.
 func newCurve[P, T any](standard elliptic.Curve, operations arithmetic[P, T], generatorShape, small, large combShape) *curve[P, T] {
 	parameters := standard.Params()
 	c := &curve[P, T]{
-		arithmetic: operations, standard: standard, order: parameters.N, modulus: parameters.P,
+		arithmetic: operations, standard: standard, order: parameters.N, modulus: parameters.P, inverter: modinv.NewModulus(parameters.N),
 		byteSize: parameters.BitSize / 8, tableShapes: [2]combShape{SmallTable: small, LargeTable: large},
 	}
 	c.workspaces.New = func() any { return new(workspace[P, T]) }
@@ -157,8 +187,9 @@ func (k *key[P, T]) Verify(digest, r, s []byte) bool {
 	if !c.isValidScalar(w.r.SetBytes(r)) || !c.isValidScalar(w.s.SetBytes(s)) {
 		return false
 	}
+	isInverted := c.invertS(w)
 	k.computeSum(w, digest)
-	if c.isInfinity(&w.sum) {
+	if !isInverted || c.isInfinity(&w.sum) {
 		// An incomplete addition may have met equal operands, which only a constructed input causes.
 		standardKey, err := ecdsa.ParseUncompressedPublicKey(c.standard, k.encoded)
 		return err == nil && ecdsa.Verify(standardKey, digest, &w.r, &w.s)
@@ -171,11 +202,20 @@ func (c *curve[P, T]) isValidScalar(value *big.Int) bool {
 	return value.Sign() > 0 && value.Cmp(c.order) < 0
 }
 
+// invertS sets w.inverse to 1/s modulo the order, and reports whether a multiplication confirms that.
+func (c *curve[P, T]) invertS(w *workspace[P, T]) bool {
+	wordCount := len(c.order.Bits())
+	words := slices.Grow(w.inverse.Bits()[:0], wordCount)[:wordCount]
+	modinv.Invert(c.inverter, words, w.s.Bits(), bits.UintSize)
+	w.inverse.SetBits(words)
+	w.quotient.QuoRem(w.product.Mul(&w.s, &w.inverse), c.order, &w.remainder)
+	return w.remainder.BitLen() == 1
+}
+
 // computeSum sets w.sum to (digest/s)·G + (r/s)·Q.
 func (k *key[P, T]) computeSum(w *workspace[P, T], digest []byte) {
 	c := k.curve
 	w.digest.SetBytes(digest[:min(len(digest), c.byteSize)])
-	w.inverse.ModInverse(&w.s, c.order)
 	c.generator.selectTerms(&w.generatorTerms, c.divideByS(w, &w.digest))
 	keyScalar := c.divideByS(w, &w.r)
 	w.hasSum = false
@@ -186,7 +226,7 @@ func (k *key[P, T]) computeSum(w *workspace[P, T], digest []byte) {
 	k.table.selectTerms(&w.keyTerms, keyScalar)
 	for round := k.table.spacing - 1; round >= 0; round-- {
 		if w.hasSum {
-			c.double(&w.sum)
+			c.double(&w.sum, 1)
 		}
 		c.addTerms(w, k.table, &w.keyTerms, round)
 		c.addTerms(w, c.generator, &w.generatorTerms, round)
@@ -195,9 +235,9 @@ func (k *key[P, T]) computeSum(w *workspace[P, T], digest []byte) {
 
 // divideByS returns numerator/s modulo the order.
 func (c *curve[P, T]) divideByS(w *workspace[P, T], numerator *big.Int) scalar {
-	w.quotient.QuoRem(w.product.Mul(numerator, &w.inverse), c.order, &w.product)
-	if w.product.Bit(0) == 1 {
-		return newScalar(&w.product, false)
+	w.quotient.QuoRem(w.product.Mul(numerator, &w.inverse), c.order, &w.remainder)
+	if w.remainder.Bit(0) == 1 {
+		return newScalar(&w.remainder, false)
 	}
-	return newScalar(w.product.Sub(c.order, &w.product), true)
+	return newScalar(w.remainder.Sub(c.order, &w.remainder), true)
 }

@@ -8,12 +8,21 @@ import (
 	"fmt"
 	"math/big"
 	"testing"
+
+	"heliotrope.example/mtca/internal/sigverify/adx"
 )
 
-var testCurves = []struct {
+type testCurve struct {
+	name  string
 	curve elliptic.Curve
 	parse func([]byte) (Key, error)
-}{{elliptic.P256(), ParseP256}, {elliptic.P384(), ParseP384}}
+}
+
+// testCurves has each curve with each arithmetic that the processor supports.
+var testCurves = []testCurve{
+	{"P-256", elliptic.P256(), ParseP256}, {"P-384", elliptic.P384(), ParseP384},
+	{"P-256-ADX", elliptic.P256(), ParseP256WithADX}, {"P-384-ADX", elliptic.P384(), ParseP384WithADX},
+}[:map[bool]int{false: 2, true: 4}[adx.IsSupported()]]
 
 func mustParseKey(t testing.TB, parse func([]byte) (Key, error), private *ecdsa.PrivateKey) Key {
 	t.Helper()
@@ -65,13 +74,18 @@ func FuzzVerify(f *testing.F) {
 		s := multiply(r, new(big.Int).ModInverse(u2, order))
 		digest := multiply(u1, s).FillBytes(make([]byte, size))
 
-		key := mustParseKey(t, test.parse, private)
-		keys := []Key{key, key.WithTable(SmallTable), key.WithTable(LargeTable)}
+		var keys []Key
+		for _, variant := range testCurves {
+			if variant.curve == test.curve {
+				key := mustParseKey(t, variant.parse, private)
+				keys = append(keys, key, key.WithTable(SmallTable), key.WithTable(LargeTable))
+			}
+		}
 		for range 2 {
 			expected := ecdsa.Verify(&private.PublicKey, digest, r, s)
 			for index, key := range keys {
 				if key.Verify(digest, r.Bytes(), s.Bytes()) != expected {
-					t.Fatalf("table %d, digest %x, r %x, s %x: expected %t", index, digest, r, s, expected)
+					t.Fatalf("variant %d, digest %x, r %x, s %x: expected %t", index, digest, r, s, expected)
 				}
 			}
 			digest[int(change)%size] ^= 1
@@ -83,6 +97,10 @@ func FuzzVerify(f *testing.F) {
 func TestOrdinarySignaturesAvoidTheFallback(t *testing.T) {
 	t.Run("P-256", func(t *testing.T) { checkAvoidsFallback(t, getP256()) })
 	t.Run("P-384", func(t *testing.T) { checkAvoidsFallback(t, getP384()) })
+	if adx.IsSupported() {
+		t.Run("P-256-ADX", func(t *testing.T) { checkAvoidsFallback(t, getP256WithADX()) })
+		t.Run("P-384-ADX", func(t *testing.T) { checkAvoidsFallback(t, getP384WithADX()) })
+	}
 }
 
 func checkAvoidsFallback[P, T any](t *testing.T, c *curve[P, T]) {
@@ -111,7 +129,7 @@ func BenchmarkVerify(b *testing.B) {
 			encoded[index] = [2][]byte{rs[index].Bytes(), ss[index].Bytes()}
 		}
 		run := func(name string, operation func(index uint8) bool) {
-			b.Run(fmt.Sprint(test.curve.Params().Name, "/", name), func(b *testing.B) {
+			b.Run(fmt.Sprint(test.name, "/", name), func(b *testing.B) {
 				b.ReportAllocs()
 				for index := uint8(0); b.Loop(); index++ {
 					if !operation(index) {

@@ -9,6 +9,6 @@ type (
 	p256Entry = *nistec.P256Point
 )
 
-func newP256Arithmetic() arithmetic[p256Point, p256Entry] {
+func newLibraryP256Arithmetic() arithmetic[p256Point, p256Entry] {
 	return completeArithmetic[p256Point]{nistec.NewP256Point, 32}
 }

@@ -13,10 +13,11 @@ func (c *curve[P, T]) sumWithoutTable(w *workspace[P, T], point *P, factor scala
 	twice := &w.sum
 	c.set(twice, point)
 	c.set(&w.multiples[oddMultipleCount], point)
-	c.double(twice)
+	c.double(twice, 1)
 	for index := oddMultipleCount; index < len(w.multiples); index++ {
 		if index > oddMultipleCount {
-			c.add(&w.multiples[index], &w.multiples[index-1], twice)
+			c.set(&w.multiples[index], &w.multiples[index-1])
+			c.add(&w.multiples[index], twice)
 		}
 		opposite := &w.multiples[len(w.multiples)-1-index]
 		c.set(opposite, &w.multiples[index])
@@ -24,13 +25,17 @@ func (c *curve[P, T]) sumWithoutTable(w *workspace[P, T], point *P, factor scala
 	}
 
 	digits := computeWindowDigits(&factor, 8*c.byteSize)
-	for position := len(digits) - 1; position >= 0; position-- {
-		if w.hasSum {
-			c.double(&w.sum)
+	for position, previous := len(digits)-1, 0; position >= 0; position-- {
+		if digits[position] == 0 && position >= c.generator.spacing {
+			continue
 		}
+		if w.hasSum {
+			c.double(&w.sum, previous-position)
+		}
+		previous = position
 		if digit := digits[position]; digit != 0 {
 			if multiple := &w.multiples[oddMultipleCount+digit>>1]; w.hasSum {
-				c.add(&w.sum, &w.sum, multiple)
+				c.add(&w.sum, multiple)
 			} else {
 				c.set(&w.sum, multiple)
 				w.hasSum = true
@@ -45,14 +50,12 @@ func (c *curve[P, T]) sumWithoutTable(w *workspace[P, T], point *P, factor scala
 func computeWindowDigits(factor *scalar, bitCount int) (digits [maxDigitCount]int8) {
 	carry := 0
 	for position := 0; position < bitCount || carry != 0; {
-		if factor.getBit(position) == carry {
+		bits := factor.getBits(position)
+		if int(bits&1) == carry {
 			position++
 			continue
 		}
-		window := carry
-		for offset := range windowWidth {
-			window += factor.getBit(position+offset) << offset
-		}
+		window := carry + int(bits&(1<<windowWidth-1))
 		carry = window >> (windowWidth - 1)
 		if digits[position] = int8(window - carry<<windowWidth); factor.negative {
 			digits[position] = -digits[position]
