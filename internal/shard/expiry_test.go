@@ -6,6 +6,7 @@ import (
 
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 )
 
 const expiryStep = 2 * time.Hour
@@ -14,7 +15,7 @@ const expiryStep = 2 * time.Hour
 func (f *fixture) expireAfter(runningTime time.Duration) {
 	f.shard.loop.Post(func() {
 		f.shard.stopwatch = retention.Stopwatch{}
-		f.shard.stopwatch.Observe(&f.shard.state.ages, func() time.Duration { return f.shard.loop.Monotonic() - runningTime })
+		f.shard.stopwatch.Observe(f.shard.state.GetAges(), func() time.Duration { return f.shard.loop.Monotonic() - runningTime })
 		f.shard.proposeExpiry()
 	})
 	f.world.Run(100 * time.Millisecond)
@@ -100,10 +101,10 @@ func TestExpiryCommandsOfEarlierReleasesReplay(t *testing.T) {
 	for _, step := range []struct {
 		count        time.Duration
 		expectsOrder bool
-	}{{shardapi.OrderRetention/wallClockExpiryStep - 1, true}, {2, false}} {
+	}{{shardapi.OrderRetention/state.WallClockExpiryStep - 1, true}, {2, false}} {
 		for range step.count {
 			f.shard.loop.Post(func() {
-				f.shard.propose(commandExpire, &expireCommand{IssuanceRetentionSeconds: int64(testRetention.Seconds())}, func(error) {})
+				f.shard.propose(state.CommandExpire, &state.ExpireCommand{IssuanceRetentionSeconds: int64(testRetention.Seconds())}, func(error) {})
 			})
 			f.world.Run(10 * time.Millisecond)
 		}

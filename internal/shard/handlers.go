@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
@@ -112,8 +113,8 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s), s.respondToIssuanceSearch)
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), s.respondWithControl)
-	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, commandClaimReplacement), respondWith(s.readReplacement))
-	registerHandler(s, mux, shardapi.CancelReplacement, synchronizeWrite[*shardapi.OrderRequest](s, commandCancelReplacement), s.respondWithOrder)
+	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, state.CommandClaimReplacement), respondWith(s.readReplacement))
+	registerHandler(s, mux, shardapi.CancelReplacement, synchronizeWrite[*shardapi.OrderRequest](s, state.CommandCancelReplacement), s.respondWithOrder)
 }
 
 // prepareOrder checks a new order, searches the indexes for it off the loop, and then proposes it.
@@ -128,20 +129,20 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 		return
 	}
 	request.Limits, request.LacksEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
-	now, started := s.loop.Now(), s.state.metadata.Layout
+	now, started := s.loop.Now(), s.state.GetMetadata().Layout
 	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) error {
-		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, now)
+		precedent, err := s.state.FindPrecedent(reader, order.Account, order.Identifiers, now)
 		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
 		if err == nil {
-			err = confirmPredecessor(reader, request)
+			err = state.ConfirmPredecessor(reader, request)
 		}
 		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
 		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID
-			replacement, err = s.state.findReplacement(reader, *request.Replaced, false)
+			replacement, err = s.state.FindReplacement(reader, *request.Replaced, false)
 			request.LacksEarlierMark = replacement == shardapi.OrderID{}
 		}
-		return errors.Join(err, s.state.findReusable(reader, order, now))
+		return errors.Join(err, s.state.FindReusable(reader, order, now))
 	}, func(err error) {
 		if err == nil && request.Predecessor != nil && request.Replaced == nil {
 			err = deniedError{}
@@ -156,17 +157,17 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
 	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, LacksEarlierMark: request.LacksEarlierMark}
-	s.proposeTimed(commandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
+	s.proposeTimed(state.CommandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
 		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
 			return replacement, err
 		}
 		if err := l.limitOrder(command, request.Limits); err != nil {
 			return replacement, err
 		}
-		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.metadata.Era, s.replica.GetOverrideID(), true
-		err = s.state.confirmReused(s.replica.BufferedState(), &command.Order)
+		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.GetMetadata().Era, s.replica.GetOverrideID(), true
+		err = s.state.ConfirmReused(s.replica.BufferedState(), &command.Order)
 		if err == nil && request.Replaced != nil {
-			replacement, err = s.state.findReplacement(s.replica.BufferedState(), *request.Replaced, command.LacksEarlierMark)
+			replacement, err = s.state.FindReplacement(s.replica.BufferedState(), *request.Replaced, command.LacksEarlierMark)
 		}
 		return replacement, s.reportReadError(err)
 	})
@@ -180,14 +181,14 @@ func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func
 		s.proposeValidationCommand(request, done)
 		return
 	}
-	stored, err := s.state.getAuthorization(s.replica.BufferedState(), request.ID)
+	stored, err := s.state.DescribeAuthorization(s.replica.BufferedState(), request.ID)
 	if err != nil {
 		done(s.reportReadError(err))
 		return
 	}
 	started := l.proposedStarts[request.ID]
-	if stored != nil && stored.validations[request.ID.Index].Validation.Stage == shardapi.ValidationStarted {
-		started = stored.validations[request.ID.Index].Validation
+	if stored.Validation.Stage == shardapi.ValidationStarted {
+		started = stored.Validation
 	}
 	switch {
 	case started.Stage == shardapi.ValidationStarted && started.Type != request.Validation.Type:
@@ -233,13 +234,13 @@ func (s *Shard) respondToFinalization(request *shardapi.FinalizeRequest, reply f
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {
 	command := new(*request)
 	command.LeaseEnd = nil
-	s.proposeTimed(commandFinalizeOrder, command, done, func(l *leader) (shardapi.OrderID, error) {
+	s.proposeTimed(state.CommandFinalizeOrder, command, done, func(l *leader) (shardapi.OrderID, error) {
 		err := l.checkIssuance(request)
 		if err == nil {
 			err = cmp.Or(s.checkHistory(), l.admitFinalization(), s.checkLease(request.LeaseEnd))
 		}
 		if err == nil {
-			err = s.reportReadError(s.state.failIfOverridden(s.replica.BufferedState(), command, s.replica.GetOverrideID()))
+			err = s.reportReadError(s.state.FailIfOverridden(s.replica.BufferedState(), command, s.replica.GetOverrideID()))
 		}
 		if err == nil {
 			err = l.limitFinalization(command)
@@ -250,7 +251,7 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 
 // proposeValidationCommand proposes request as it is.
 func (s *Shard) proposeValidationCommand(request *shardapi.ValidationRequest, done func(error)) {
-	s.proposeTimed(commandRecordValidation, request, done, func(l *leader) (shardapi.OrderID, error) {
+	s.proposeTimed(state.CommandRecordValidation, request, done, func(l *leader) (shardapi.OrderID, error) {
 		if request.Validation.Stage != shardapi.ValidationSucceeded {
 			return request.ID.Order, nil
 		}
@@ -273,11 +274,11 @@ func (l *leader) checkIssuance(request *shardapi.FinalizeRequest) error {
 // respondWithOrder replies with the state of an order, after the wait that request asks for.
 func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
 	reader := s.replica.BufferedState()
-	current, err := s.state.getOrderState(reader, request.ID)
+	current, err := s.state.GetOrderState(reader, request.ID)
 	if err != nil {
 		return err
 	}
-	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.isEstablished(), LeaderTime: s.getLeaderTime()}
+	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.IsEstablished(), LeaderTime: s.getLeaderTime()}
 	switch {
 	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
 	case mustWait(request, current):
@@ -285,7 +286,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 		s.leader.addWaiter(waiter{request.ID, current.Finalization.Position, s.loop.Monotonic() + wait, reply})
 		return nil
 	case current.Serial != 0 && request.WithIssuance:
-		if result.Issuance, err = getIssuance(reader, current.Finalization.Position); err != nil {
+		if result.Issuance, err = state.GetIssuance(reader, current.Finalization.Position); err != nil {
 			return err
 		}
 	}
@@ -299,18 +300,10 @@ func mustWait(request *shardapi.OrderRequest, current *shardapi.OrderState) bool
 }
 
 func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	return s.state.describeAuthorization(s.replica.BufferedState(), *id)
+	return s.state.DescribeAuthorization(s.replica.BufferedState(), *id)
 }
 
-func (s *state) describeAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	stored, err := s.getAuthorization(reader, id)
-	if stored == nil {
-		return &shardapi.AuthorizationReply{}, err
-	}
-	return &shardapi.AuthorizationReply{
-		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed, SkipsValidationLimit: stored.order.SkipsValidationLimit},
-		Identifier: stored.order.Identifiers[id.Index],
-		Validation: stored.validations[id.Index].Validation,
-		Time:       s.getOrderTime(&stored.order, s.getTime()).Unix(),
-	}, nil
+func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
+	replacement, err := s.state.FindReplacement(s.replica.BufferedState(), claim.Replaced, false)
+	return &shardapi.ReplacementReply{ID: replacement}, err
 }

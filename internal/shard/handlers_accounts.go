@@ -5,12 +5,13 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.GetAccount, synchronizeAccountRead[shardapi.AccountRequest](s), s.respondWithAccount)
-	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeAccountWrite[*shardapi.Account](s, commandUpdateAccount),
+	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeAccountWrite[*shardapi.Account](s, state.CommandUpdateAccount),
 		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
 			return s.respondWithAccount(&shardapi.AccountRequest{ID: account.ID}, reply)
 		})
@@ -18,7 +19,7 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
-	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, commandClaimKey),
+	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, state.CommandClaimKey),
 		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
@@ -47,18 +48,18 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 
 func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
 	return respondOffLoop(s, func(reader writebuffer.Reader, thumbprint *shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
-		return getKeyClaim(reader, *thumbprint)
+		return state.GetKeyClaim(reader, *thumbprint)
 	})(&thumbprint, reply)
 }
 
 func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
 	id, result := request.ID, new(shardapi.AccountReply)
 	if request.WithDiversions {
-		result.Diversions = s.state.listDiversions()
+		result.Diversions = s.state.ListDiversions()
 		result.Backlog = s.leader.describeBacklog()
-		result.HasOrdersPlacedByAccount = s.state.hasOrdersPlacedByAccount.Load()
-		if s.state.metadata.ExpiryClock != 0 {
-			result.OrderAgeSeconds = s.state.metadata.Time - s.state.metadata.FirstOrderTime
+		result.HasOrdersPlacedByAccount = s.state.HasOrdersPlacedByAccount()
+		if s.state.GetMetadata().ExpiryClock != 0 {
+			result.OrderAgeSeconds = s.state.GetMetadata().Time - s.state.GetMetadata().FirstOrderTime
 		}
 	}
 	release := func(err error) {
@@ -69,8 +70,17 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 		s.leases.release(result.Account, func() { reply(result, nil) })
 	}
 	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
-		result.Account, err = getAccount(reader, id)
+		result.Account, err = state.GetAccount(reader, id)
 		return err
 	}, release)
 	return nil
+}
+
+func (s *Shard) registerKeyMarkHandlers(mux *rpc.Mux) {
+	registerHandler(s, mux, shardapi.ListKeys, synchronizeAccountRead[shardapi.KeyCursor](s), respondOffLoop(s, state.ListKeys))
+	registerHandler(s, mux, shardapi.GetKeyMark, synchronizeAccountRead[shardapi.KeyMarkRequest](s), respondOffLoop(s, state.GetKeyMark))
+	registerHandler(s, mux, shardapi.MarkKeys, synchronizeAccountWrite[*shardapi.MarkKeysRequest](s, state.CommandMarkKeys),
+		respondWith(func(request *shardapi.MarkKeysRequest) (*shardapi.KeyCursor, error) {
+			return state.GetKeyCursor(s.replica.BufferedState(), request.Source)
+		}))
 }

@@ -4,19 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
-	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/internal/shard/state"
 )
 
 // The command of an order or a finalization carries its charges on this shard's counters, so both take effect or neither.
 // The leader checks them first against the applied state, so a rejected request costs no command. If a command that was
 // proposed earlier takes the rest of an allowance, the later one has no effect, and the leader decides again.
-
-// errChargeRefused is the result of a command that a counter has rejected.
-var errChargeRefused = errors.New("a rate limit rejects the command")
 
 // deniedError ends a request before its command. Without a denial, the request was a dry run, or its predecessor is not confirmed.
 type deniedError struct{ denial *shardapi.Denial }
@@ -28,14 +24,14 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 		respondWith(func(request *shardapi.EventsRequest) (*shardapi.EventsReply, error) {
 			reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
 			for i := range request.Events {
-				reply.Refusals[i] = s.state.counters.CheckEvent(&request.Events[i], s.state.getTime())
+				reply.Refusals[i] = s.state.CheckEvent(&request.Events[i], s.state.GetTime())
 			}
 			return reply, nil
 		}))
 	shardapi.ApplyEvents.Handle(mux, func(request *shardapi.EventsRequest, reply func(*shardapi.EventsReply, error)) {
 		var result *shardapi.EventsReply
 		propose := func(request *shardapi.EventsRequest, done func(error)) {
-			s.proposeTimedWithResult(commandApplyEvents, request, func(applied any, err error) {
+			s.proposeTimedWithResult(state.CommandApplyEvents, request, func(applied any, err error) {
 				result, _ = applied.(*shardapi.EventsReply)
 				done(err)
 			}, func(*leader) (shardapi.OrderID, error) { return shardapi.OrderID{}, nil })
@@ -44,37 +40,19 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 	})
 }
 
-func (s *state) applyEvents(batch *writebuffer.Buffer, _ time.Time, request *shardapi.EventsRequest) error {
-	reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
-	for i := range request.Events {
-		reply.Refusals[i] = s.counters.Apply(batch, &request.Events[i])
-	}
-	s.result = reply
-	return nil
-}
-
-// applyCharges reports whether the counters have accepted the charges of the current command.
-func (s *state) applyCharges(batch *writebuffer.Buffer, charges []shardapi.Demand) bool {
-	refusal := s.counters.Apply(batch, &shardapi.Event{Demands: charges})
-	if refusal != nil {
-		s.result = errChargeRefused
-	}
-	return refusal == nil
-}
-
 // limitOrder selects the exemption of command.Order and sets command.Charges, or returns a deniedError.
 func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *shardapi.OrderLimits) error {
 	order := &command.Order
-	if existing, err := l.state.orders.get(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
+	if existing, _, err := l.state.GetOrder(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
 		return l.reportReadError(err) // The request is a repetition.
 	}
-	demands := l.state.selectExemption(order, limits, l.stampTime)
+	demands := l.state.SelectExemption(order, limits, l.stampTime)
 	for _, demand := range limits.Demands {
 		if order.Exemption < demand.WaivedBy {
 			demands = append(demands, demand)
 		}
 	}
-	switch refusal := l.state.counters.Check(demands, l.stampTime); {
+	switch refusal := l.state.CheckDemands(demands, l.stampTime); {
 	case refusal != nil || order.Exemption < limits.MinExemption || limits.RequiresPrecedent && !order.Renewal:
 		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Refusal: refusal, HasPrecedent: order.Renewal}}
 	case limits.IsDryRun:
@@ -86,12 +64,12 @@ func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *sharda
 
 // limitFinalization returns a deniedError if a counter rejects request, unless its order has an entry or has failed already.
 func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
-	refusal := l.state.counters.Check(request.Charges, l.stampTime)
+	refusal := l.state.CheckDemands(request.Charges, l.stampTime)
 	if refusal == nil || request.Stage != shardapi.FinalizationSequenced {
 		return nil
 	}
-	stored, err := l.state.orders.get(l.replica.BufferedState(), request.Issuance.Order)
-	if stored == nil || stored.finalization.Stage >= shardapi.FinalizationSequenced {
+	order, stage, err := l.state.GetOrder(l.replica.BufferedState(), request.Issuance.Order)
+	if order == nil || stage >= shardapi.FinalizationSequenced {
 		return l.reportReadError(err)
 	}
 	return deniedError{&shardapi.Denial{Refusal: refusal}}
@@ -103,7 +81,7 @@ func withLimits[Request any](s *Shard, propose func(*Request, func(error))) (syn
 	return func(request *Request, done func(error)) {
 		propose(request, func(err error) {
 			switch denied, isDenied := errors.AsType[deniedError](err); {
-			case errors.Is(err, errChargeRefused):
+			case errors.Is(err, state.ErrChargeRefused):
 				synchronize(request, done)
 			case isDenied && (denied.denial == nil || denied.denial.Refusal != nil):
 				s.replica.Read(func(readError error) { done(cmp.Or(readError, err)) })

@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/internal/shard/state"
 )
 
 const (
@@ -33,7 +33,7 @@ var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with 
 type historyCheck struct {
 	historyID uint64
 	// start is the last stream before the first finalization of this check.
-	start     stream
+	start     state.Stream
 	inFlight  bool
 	hasFailed bool
 	logged    *sequencerapi.ShardPosition // nil until the sequencer has answered
@@ -42,15 +42,15 @@ type historyCheck struct {
 // isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused.
 func (s *Shard) isHistoryChecked() bool {
 	id, _ := s.replica.GetHistory()
-	return id == s.state.metadata.CheckedHistoryID
+	return id == s.state.GetMetadata().CheckedHistoryID
 }
 
 // GetCheckedHistoryID implements raftgroup.HistoryChecker.
-func (s *Shard) GetCheckedHistoryID() uint64 { return s.state.metadata.CheckedHistoryID }
+func (s *Shard) GetCheckedHistoryID() uint64 { return s.state.GetMetadata().CheckedHistoryID }
 
 // isHistoryConfirmed reports whether the WAL archive vouches for all that followed a check by this format version.
 func (s *Shard) isHistoryConfirmed() bool {
-	return s.state.metadata.HasFinalCopy && s.replica.IsHistoryConfirmed(s.state.metadata.CheckedHistoryID)
+	return s.state.GetMetadata().HasFinalCopy && s.replica.IsHistoryConfirmed(s.state.GetMetadata().CheckedHistoryID)
 }
 
 // checkHistory returns an error while the accounts and sequence numbers of a leader may be those of old disks.
@@ -61,11 +61,9 @@ func (s *Shard) checkHistory() error {
 	return errHistoryUnchecked
 }
 
-func (s *state) getLastStream() stream { return s.metadata.Streams[len(s.metadata.Streams)-1] }
-
 // describeLoss returns what the sequencer has of the shard's current or a later epoch and the shard lacks, or "".
 func (s *Shard) describeLoss(check *historyCheck) string {
-	if last := s.state.getLastStream(); last.Epoch != check.start.Epoch {
+	if last := s.state.GetLastStream(); last.Epoch != check.start.Epoch {
 		check.start = last
 	}
 	switch own, logged, accounts := check.start, check.logged, check.logged.Accounts; {
@@ -86,13 +84,13 @@ func (s *Shard) CheckServing() string {
 	}
 	id, isOverridden := s.replica.GetHistory()
 	if s.historyCheck == nil || s.historyCheck.historyID != id {
-		s.historyCheck = &historyCheck{historyID: id, start: s.state.getLastStream()}
+		s.historyCheck = &historyCheck{historyID: id, start: s.state.GetLastStream()}
 	}
 	switch check := s.historyCheck; {
 	case check.inFlight:
 	case check.logged == nil:
 		s.fetchLoggedPosition(check)
-	case !isOverridden && s.describeLoss(check) == "" && check.logged.LostLogNumber > s.state.metadata.LostLogNumber:
+	case !isOverridden && s.describeLoss(check) == "" && check.logged.LostLogNumber > s.state.GetMetadata().LostLogNumber:
 		return fmt.Sprintf("the sequencer has lost its records of log %d and cannot confirm that this shard has all changes of its accounts, so %s",
 			check.logged.LostLogNumber, raftgroup.OverrideAdvice)
 	case s.describeLoss(check) == "":
@@ -137,7 +135,7 @@ func (l *leader) pollLostLog() {
 	request := &sequencerapi.ShardRequest{Shard: l.config.Number}
 	sequencerapi.GetShardPosition.Go(l.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		l.after(0, func() {
-			if err != nil || logged.LostLogNumber <= l.state.metadata.LostLogNumber {
+			if err != nil || logged.LostLogNumber <= l.state.GetMetadata().LostLogNumber {
 				repeat(err)
 				return
 			}
@@ -147,8 +145,8 @@ func (l *leader) pollLostLog() {
 }
 
 func (l *leader) proposeCheckedHistory(historyID uint64, logged *sequencerapi.ShardPosition, done func(error)) {
-	progress := &historyProgress{CheckedHistoryID: historyID, HasFinalCopy: true, LostLogNumber: logged.LostLogNumber}
-	l.propose(commandCertified, &certifiedCommand{HistoryProgress: progress}, done)
+	progress := &state.HistoryProgress{CheckedHistoryID: historyID, HasFinalCopy: true, LostLogNumber: logged.LostLogNumber}
+	l.propose(state.CommandCertified, &state.CertifiedCommand{HistoryProgress: progress}, done)
 }
 
 // completeHistoryCheck commits that the history is checked.
@@ -175,16 +173,6 @@ func (l *leader) completeHistoryCheck(historyID uint64, logged *sequencerapi.Sha
 	})
 }
 
-func (s *state) recordHistoryProgress(batch *writebuffer.Buffer, progress *historyProgress) error {
-	if progress.HasFinalCopy && !s.metadata.HasFinalCopy {
-		deleteCopyTables(batch)
-	}
-	s.metadata.CheckedHistoryID, s.metadata.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
-	s.metadata.CopyPosition, s.metadata.CheckedEnd = progress.Position, progress.CheckedEnd
-	s.metadata.LostLogNumber = progress.LostLogNumber
-	return s.putMetadata(batch)
-}
-
 // skipUsedEpoch starts another epoch if a lost history has used the current one.
 func (s *Shard) skipUsedEpoch(check *historyCheck) {
 	if s.leader == nil {
@@ -194,7 +182,7 @@ func (s *Shard) skipUsedEpoch(check *historyCheck) {
 	s.loop.Post(func() {
 		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
 			if check.inFlight = false; err == nil && !s.isHistoryChecked() && s.describeLoss(check) != "" {
-				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.getLastStream().Epoch)
+				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.GetLastStream().Epoch)
 				s.replica.RepeatOverride()
 			}
 		})

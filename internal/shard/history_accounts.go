@@ -2,10 +2,9 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/internal/shard/state"
 )
 
 // Shards of format version 2 copied their account records to the sequencer. That copy no longer changes, but a state of
@@ -14,26 +13,26 @@ import (
 
 // lacksCopy reports whether the sequencer's copy at position may have changes that the state lacks.
 func (s *Shard) lacksCopy(position sequencerapi.CopyPosition) bool {
-	own, entry := &s.state.metadata, sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
+	own, entry := s.state.GetMetadata(), sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
 	return !own.HasFinalCopy && (s.replica.LacksEntry(position.Term, position.Index) ||
 		position.IsAfter(own.CopyPosition) && entry.IsAfter(own.CheckedEnd) && s.replica.IsTermForgotten(position.Term))
 }
 
 // recordCheckedEnd commits metadata.CheckedEnd, before further restarts make the lineage forget it.
 func (l *leader) recordCheckedEnd() {
-	own := &l.state.metadata
+	own := l.state.GetMetadata()
 	var end sequencerapi.CopyPosition
 	end.Term, end.Index = l.replica.FindHistoryEnd(own.CheckedHistoryID)
 	if !own.HasFinalCopy && own.ClaimCount > 0 && end.Index != 0 && end != own.CheckedEnd {
-		progress := &historyProgress{CheckedHistoryID: own.CheckedHistoryID, Position: own.CopyPosition, CheckedEnd: end}
-		l.propose(commandCertified, &certifiedCommand{HistoryProgress: progress}, func(error) {}) // The next leader tries again.
+		progress := &state.HistoryProgress{CheckedHistoryID: own.CheckedHistoryID, Position: own.CopyPosition, CheckedEnd: end}
+		l.propose(state.CommandCertified, &state.CertifiedCommand{HistoryProgress: progress}, func(error) {}) // The next leader tries again.
 	}
 }
 
 // restoreAccounts commits the records that the state lacks of the copy at stored. No account changes before the history
 // is checked, so after a failure any leader may start again from the first page.
 func (l *leader) restoreAccounts(stored sequencerapi.CopyPosition, done func(error)) {
-	own := l.state.metadata.CopyPosition
+	own := l.state.GetMetadata().CopyPosition
 	if !stored.IsAfter(own) || !l.lacksCopy(stored) {
 		done(nil)
 		return
@@ -60,20 +59,7 @@ func (l *leader) restorePages(request *sequencerapi.AccountsRequest, done func(e
 				continueRestore(err)
 				return
 			}
-			l.propose(commandRestoreAccounts, page, continueRestore)
+			l.propose(state.CommandRestoreAccounts, page, continueRestore)
 		})
 	})
-}
-
-func putRestoredAccounts(batch *writebuffer.Buffer, _ time.Time, page *sequencerapi.AccountPage) error {
-	for _, record := range page.Records {
-		batch.Set(record.Key, record.Value)
-	}
-	return nil
-}
-
-// deleteCopyTables deletes what format version 2 kept about records that the sequencer lacked.
-func deleteCopyTables(batch *writebuffer.Buffer) {
-	deleteTable(batch, tablePendingCopies)
-	deleteTable(batch, tableDeactivation)
 }

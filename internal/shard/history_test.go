@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -21,7 +22,7 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 		return account
 	}
 	addCopy := func(account *shardapi.Account) {
-		f.accountCopy = append(f.accountCopy, sequencerapi.AccountRecord{Key: makeAccountKey(account.ID), Value: rpc.Encode(account), Position: f.copyPosition})
+		f.accountCopy = append(f.accountCopy, sequencerapi.AccountRecord{Key: append([]byte("a"), account.ID[:]...), Value: rpc.Encode(account), Position: f.copyPosition})
 	}
 	outdated := createAccount(1)
 	f.copyPosition.Term, f.copyPosition.Index = f.shard.replica.GetAppliedPosition()
@@ -30,7 +31,7 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 	call(f, shardapi.UpdateAccount, outdated)
 	later := createAccount(2)
 	later.Deactivated = true
-	f.shard.propose(commandCertified, &certifiedCommand{HistoryProgress: &historyProgress{CheckedHistoryID: f.shard.state.metadata.CheckedHistoryID}}, func(error) {})
+	f.shard.propose(state.CommandCertified, &state.CertifiedCommand{HistoryProgress: &state.HistoryProgress{CheckedHistoryID: f.shard.state.GetMetadata().CheckedHistoryID}}, func(error) {})
 	f.world.Run(time.Second)
 	f.copyPosition.Index += 1000
 	addCopy(later)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -27,7 +28,7 @@ func TestWitnessIsCompleteOnlyAfterEveryPageSinceItsLastLoss(t *testing.T) {
 
 	batch := f.shard.buffer
 	testutil.RequireNoError(t, f.shard.ApplyOverride(nil))
-	if reply := testutil.Must(getKeyMark(batch, &shardapi.KeyMarkRequest{Source: 1, Thumbprint: shardapi.Thumbprint{1}})); reply.Cursor.IsComplete || !reply.IsMarked {
+	if reply := testutil.Must(state.GetKeyMark(batch, &shardapi.KeyMarkRequest{Source: 1, Thumbprint: shardapi.Thumbprint{1}})); reply.Cursor.IsComplete || !reply.IsMarked {
 		t.Errorf("after an override the reply is %+v, expected the mark and an incomplete cursor", reply)
 	}
 }

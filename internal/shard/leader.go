@@ -66,7 +66,7 @@ type waiter struct {
 }
 
 func startLeader(s *Shard) *leader {
-	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
+	l := &leader{Shard: s, stampTime: s.state.GetTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter = submitter{leader: l, maxByteCount: maxRunBytes}
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.compareEarlierRecords)
@@ -100,7 +100,7 @@ func (l *leader) after(delay time.Duration, callback func()) {
 
 // handleBacklogGrowth is called when the backlog may have grown.
 func (l *leader) handleBacklogGrowth() {
-	finalized, certified := l.state.countEntries()
+	finalized, certified := l.state.CountEntries()
 	l.metrics.backlog.Set(float64(finalized - certified))
 	if finalized == certified {
 		return
@@ -117,7 +117,7 @@ func (l *leader) handleBacklogGrowth() {
 
 // handleBacklogDecrease is called when the backlog has shrunk.
 func (l *leader) handleBacklogDecrease() {
-	finalized, certified := l.state.countEntries()
+	finalized, certified := l.state.CountEntries()
 	l.metrics.backlog.Set(float64(finalized - certified))
 	l.backlogMarks = slices.DeleteFunc(l.backlogMarks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
 	l.progressTime = l.loop.Monotonic()
@@ -137,7 +137,7 @@ func (l *leader) describeBacklog() shardapi.Backlog {
 	if l == nil || len(l.backlogMarks) == 0 {
 		return shardapi.Backlog{}
 	}
-	finalized, certified := l.state.countEntries()
+	finalized, certified := l.state.CountEntries()
 	return shardapi.Backlog{
 		StallTime: l.loop.Monotonic() - max(l.backlogMarks[0].time, l.progressTime),
 		IsFull:    finalized-certified >= l.getOrderLimit(),
@@ -149,7 +149,7 @@ func (l *leader) admitOrder() error { return l.checkBacklog(l.getOrderLimit()) }
 func (l *leader) admitFinalization() error { return l.checkBacklog(backlogLimit) }
 
 func (l *leader) checkBacklog(limit uint64) error {
-	if finalized, certified := l.state.countEntries(); finalized-certified >= limit {
+	if finalized, certified := l.state.CountEntries(); finalized-certified >= limit {
 		l.metrics.shed.Inc()
 		return fmt.Errorf("%w: %d entries await certification", rpc.ErrOverloaded, finalized-certified)
 	}
@@ -183,7 +183,7 @@ func (l *leader) releaseWaiters() {
 	now := l.loop.Monotonic()
 	var readError error
 	l.waiters = slices.DeleteFunc(l.waiters, func(held waiter) bool {
-		if readError != nil || now < held.deadline && !l.state.isCertified(held.position) {
+		if readError != nil || now < held.deadline && !l.state.IsCertified(held.position) {
 			return false
 		}
 		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: held.order}, held.reply)

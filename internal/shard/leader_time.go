@@ -8,20 +8,11 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 )
 
 // Every status derives from metadata.Time, which only a time command changes. The leader stamps no other command with an
 // earlier time, so an order that any reply has shown as expired can make no further progress, whatever the clocks say.
-
-const (
-	// maxTimeHold is how far the clock may be behind the shard's time, which then stands still. Beyond it the shard's time
-	// was wrong, and a new era begins.
-	maxTimeHold = 5 * time.Minute
-	// A frontend's timestamp may be maxTimestampLead ahead of the leader's clock, and maxTimestampAge behind it. The
-	// latter exceeds the duration of a check and of the attempts to store its result.
-	maxTimestampLead = time.Minute
-	maxTimestampAge  = 5 * time.Minute
-)
 
 var errStartingEra = fmt.Errorf("%w: the shard is expiring its open orders", rpc.ErrUnavailable)
 
@@ -34,7 +25,7 @@ func (l *leader) advanceTime() error {
 	switch {
 	case l.isStartingEra:
 		return errStartingEra
-	case l.stampTime.Sub(now) > maxTimeHold:
+	case l.stampTime.Sub(now) > state.MaxTimeHold:
 		l.startEra(now)
 		return errStartingEra
 	case now.After(l.stampTime):
@@ -47,7 +38,7 @@ func (l *leader) advanceTime() error {
 func (l *leader) startEra(now time.Time) {
 	l.logger.Error("the shard's time is ahead of the clock; setting it back, and expiring all open orders", "shard_time", l.stampTime, "clock", now)
 	l.isStartingEra = true
-	l.proposeTime(now, l.state.metadata.Era+1, func(err error) {
+	l.proposeTime(now, l.state.GetMetadata().Era+1, func(err error) {
 		if l.isStartingEra = false; err == nil {
 			l.stampTime = now
 		}
@@ -55,13 +46,13 @@ func (l *leader) startEra(now time.Time) {
 }
 
 func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
-	started, err := l.state.describeLayout(l.replica.BufferedState(), now)
+	started, err := l.state.DescribeLayout(l.replica.BufferedState(), now)
 	if err != nil {
 		done(l.reportReadError(err))
 		return
 	}
 	l.proposedTime = now
-	l.proposeAt(commandCertified, now, &certifiedCommand{SetsTime: true, Era: era, Layout: started}, func(_ any, err error) {
+	l.proposeAt(state.CommandCertified, now, &state.CertifiedCommand{SetsTime: true, Era: era, Layout: started}, func(_ any, err error) {
 		if err != nil { // Raft drops proposals during a handover, after which this leader may go on.
 			l.proposedTime = time.Time{}
 		}
@@ -100,32 +91,22 @@ func (s *Shard) proposeTimedWithResult(kind byte, message msgp.Marshaler, done f
 		return
 	}
 	if l.stampTime.After(l.proposedTime) {
-		l.proposeTime(l.stampTime, s.state.metadata.Era, func(error) {}) // After a failure, the next request repeats it.
+		l.proposeTime(l.stampTime, s.state.GetMetadata().Era, func(error) {}) // After a failure, the next request repeats it.
 	}
 	l.proposeAt(kind, stamp, message, done)
 }
 
 // selectStamp returns the time for a command that depends on the status of the order id.
 func (l *leader) selectStamp(id shardapi.OrderID) (time.Time, error) {
-	if l.state.metadata.Era == 0 || id == (shardapi.OrderID{}) {
+	if l.state.GetMetadata().Era == 0 || id == (shardapi.OrderID{}) {
 		return l.stampTime, nil
 	}
-	stored, err := l.state.orders.get(l.replica.BufferedState(), id)
-	if stored == nil {
+	order, _, err := l.state.GetOrder(l.replica.BufferedState(), id)
+	if order == nil {
 		return l.stampTime, l.reportReadError(err)
 	}
-	return l.state.getOrderTime(&stored.order, l.stampTime), nil
+	return l.state.GetOrderTime(order, l.stampTime), nil
 }
-
-// getOrderTime returns the time from which the statuses of order and of its authorizations derive when that of the shard is now.
-func (s *state) getOrderTime(order *shardapi.Order, now time.Time) time.Time {
-	if order.Era < s.metadata.Era {
-		return order.Expiry().Add(2 * shardapi.ValidationLifetime)
-	}
-	return now
-}
-
-func (s *state) getTime() time.Time { return time.Unix(s.metadata.Time, 0) }
 
 // readTimed is a linearizable read after which the shard's time is current.
 func (s *Shard) readTimed(done func(error)) {
@@ -134,8 +115,8 @@ func (s *Shard) readTimed(done func(error)) {
 			done(err)
 			return
 		}
-		if l.stampTime.After(s.state.getTime()) {
-			l.proposeTime(l.stampTime, s.state.metadata.Era, done)
+		if l.stampTime.After(s.state.GetTime()) {
+			l.proposeTime(l.stampTime, s.state.GetMetadata().Era, done)
 			return
 		}
 	}
@@ -144,8 +125,22 @@ func (s *Shard) readTimed(done func(error)) {
 
 // checkTimestamp refuses the request of a frontend whose clock is wrong, before that can fail an order or extend a deadline.
 func (l *leader) checkTimestamp(name string, timestamp time.Time) error {
-	if age := l.loop.Now().Sub(timestamp); age > maxTimestampAge || age < -maxTimestampLead {
+	if age := l.loop.Now().Sub(timestamp); age > state.MaxTimestampAge || age < -state.MaxTimestampLead {
 		return fmt.Errorf("%w: the time of the %s is %v from the shard's clock", rpc.ErrUnavailable, name, -age.Round(time.Second))
 	}
 	return nil
+}
+
+// proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
+func (s *Shard) proposeExpiry() {
+	s.loop.After(state.ExpiryInterval, s.proposeExpiry)
+	if s.leader == nil || s.loop.CheckClock() != nil {
+		return
+	}
+	command := &state.ExpireCommand{IssuanceRetentionSeconds: int64(s.config.IssuanceRetention.Seconds()), RunningTime: s.stopwatch.Read(s.loop.Monotonic())}
+	s.proposeTimed(state.CommandExpire, command, func(err error) {
+		if err != nil {
+			s.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
+		}
+	}, func(*leader) (shardapi.OrderID, error) { return shardapi.OrderID{}, nil })
 }

@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -73,7 +74,7 @@ func TestOrderThatWasPlacedByAccountIsAPrecedentUntilItExpires(t *testing.T) {
 	}
 	checkFlag(false)
 	old := f.newOrderRequest("a.test")
-	f.replayCommand(commandCreateOrder, old)
+	f.replayCommand(state.CommandCreateOrder, old)
 	f.recordValidation(old.Order.AuthorizationID(0), shardapi.ValidationSucceeded)
 	f.finalize(&old.Order, "key")
 	if order := f.createOrder("a.test"); !order.Renewal {
@@ -81,12 +82,12 @@ func TestOrderThatWasPlacedByAccountIsAPrecedentUntilItExpires(t *testing.T) {
 	}
 	f.machine.CutPower()
 	f.machine.Start()
-	for elapsed := time.Duration(0); elapsed < shardapi.OrderLifetime+maxRecordAge+wallClockExpiryStep; elapsed += wallClockExpiryStep {
-		if elapsed < maxRecordAge {
+	for elapsed := time.Duration(0); elapsed < shardapi.OrderLifetime+state.MaxRecordAge+state.WallClockExpiryStep; elapsed += state.WallClockExpiryStep {
+		if elapsed < state.MaxRecordAge {
 			checkFlag(true)
 		}
-		f.advanceClock(wallClockExpiryStep)
-		f.replayCommand(commandExpire, &expireCommand{})
+		f.advanceClock(state.WallClockExpiryStep)
+		f.replayCommand(state.CommandExpire, &state.ExpireCommand{})
 	}
 	checkFlag(false)
 

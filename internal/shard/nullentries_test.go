@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -18,9 +19,9 @@ func TestRecordsOfTheFirstReleaseAreComparedWithTheLog(t *testing.T) {
 	}
 	f.leaves, f.prunedCount = []mtc.Hash{{}, mtc.HashLeaf(mtc.NullEntry()), {}}, 1 // An expired certificate has the zero hash.
 	// The first release's command has no NullSequences.
-	command := &certifiedCommand{Spans: []span{{Count: 3, FirstSerial: mtc.NewSerial(1, 0)}}}
+	command := &state.CertifiedCommand{Spans: []state.Span{{Count: 3, FirstSerial: mtc.NewSerial(1, 0)}}}
 	f.machine.Process().Post(func() {
-		f.shard.propose(commandCertified, command, func(err error) { testutil.RequireNoError(t, err) })
+		f.shard.propose(state.CommandCertified, command, func(err error) { testutil.RequireNoError(t, err) })
 	})
 	f.world.Run(time.Second)
 	checkRecords := func(expected ...string) {

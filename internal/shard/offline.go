@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
@@ -19,7 +20,7 @@ import (
 // at times that the caller chooses. It is not safe for concurrent use.
 type Offline struct {
 	config  Config
-	state   state
+	state   *state.State
 	buffer  *writebuffer.Buffer
 	replica *raftgroup.OfflineReplica
 	// now is the time of the next command, and nextExpiry that of the next expiry command.
@@ -42,16 +43,16 @@ type OfflineOrder struct {
 type offlineMachine struct{ *Offline }
 
 func (m offlineMachine) SetBuffer(buffer *writebuffer.Buffer) { m.buffer = buffer }
-func (m offlineMachine) Load(pebble.Reader) error             { return m.state.load(m.buffer) }
+func (m offlineMachine) Load(pebble.Reader) error             { return m.state.Load(m.buffer) }
 func (m offlineMachine) SetLeader(bool)                       {}
 
 func (m offlineMachine) Apply(_ *pebble.Batch, command []byte) (any, error) {
-	return nil, m.state.apply(m.buffer, command)
+	return m.state.Apply(m.buffer, command)
 }
 
 // CreateOffline uses Number, IssuanceRetention and the part of Raft that raftgroup.CreateOffline names.
 func CreateOffline(config Config) (_ *Offline, err error) {
-	o := &Offline{config: config, state: state{shard: config.Number}}
+	o := &Offline{config: config, state: state.New(config.Number, state.Observer{})}
 	config.Raft.StateMachine = offlineMachine{o}
 	if o.replica, err = raftgroup.CreateOffline(config.Raft); err != nil {
 		return nil, err
@@ -60,7 +61,7 @@ func CreateOffline(config Config) (_ *Offline, err error) {
 }
 
 func (o *Offline) applyCommand(kind byte, message msgp.Marshaler) (err error) {
-	if o.command, err = appendCommand(o.command[:0], kind, o.now, message); err == nil {
+	if o.command, err = state.AppendCommand(o.command[:0], kind, o.now, message); err == nil {
 		_, err = o.replica.Apply(o.command)
 	}
 	return err
@@ -69,54 +70,54 @@ func (o *Offline) applyCommand(kind byte, message msgp.Marshaler) (err error) {
 // AdvanceTime sets the time of the following commands, and applies the periodic commands that are due.
 func (o *Offline) AdvanceTime(now time.Time) error {
 	if o.nextExpiry.IsZero() {
-		o.nextExpiry = now.Add(expiryInterval)
+		o.nextExpiry = now.Add(state.ExpiryInterval)
 	}
-	for ; !o.nextExpiry.After(now); o.nextExpiry = o.nextExpiry.Add(expiryInterval) {
+	for ; !o.nextExpiry.After(now); o.nextExpiry = o.nextExpiry.Add(state.ExpiryInterval) {
 		o.now = o.nextExpiry
 		runningTime := time.Duration(o.now.UnixNano()) // The shard has had no downtime, and only differences matter.
-		if err := o.applyCommand(commandExpire, &expireCommand{int64(o.config.IssuanceRetention.Seconds()), runningTime}); err != nil {
+		if err := o.applyCommand(state.CommandExpire, &state.ExpireCommand{IssuanceRetentionSeconds: int64(o.config.IssuanceRetention.Seconds()), RunningTime: runningTime}); err != nil {
 			return err
 		}
 	}
-	if o.now = now; now.Unix() == o.state.metadata.Time {
+	if o.now = now; now.Unix() == o.state.GetMetadata().Time {
 		return nil
 	}
-	started, err := o.state.describeLayout(o.buffer, now)
+	started, err := o.state.DescribeLayout(o.buffer, now)
 	if err != nil {
 		return err
 	}
-	return o.applyCommand(commandCertified, &certifiedCommand{SetsTime: true, Layout: started})
+	return o.applyCommand(state.CommandCertified, &state.CertifiedCommand{SetsTime: true, Layout: started})
 }
 
 // ClaimKey stores an account.
 func (o *Offline) ClaimKey(request *shardapi.ClaimRequest) error {
-	return o.applyCommand(commandClaimKey, request)
+	return o.applyCommand(state.CommandClaimKey, request)
 }
 
 // MarkKeys stores marks as a witness.
 func (o *Offline) MarkKeys(request *shardapi.MarkKeysRequest) error {
-	return o.applyCommand(commandMarkKeys, request)
+	return o.applyCommand(state.CommandMarkKeys, request)
 }
 
 // AddRound makes orders valid. They are this shard's part of one round of the sequencer, in ascending order of their serial numbers.
 func (o *Offline) AddRound(orders []*OfflineOrder) error {
-	certified := certifiedCommand{ListsNullSequences: true}
+	certified := state.CertifiedCommand{ListsNullSequences: true}
 	for _, order := range orders {
-		if last := len(certified.Spans) - 1; last >= 0 && certified.Spans[last].getSerial(o.state.getLastStream().Next) == order.Serial {
+		if last := len(certified.Spans) - 1; last >= 0 && certified.Spans[last].GetSerial(o.state.GetLastStream().Next) == order.Serial {
 			certified.Spans[last].Count++
 		} else {
-			certified.Spans = append(certified.Spans, span{FirstSequence: o.state.getLastStream().Next, Count: 1, FirstSerial: order.Serial})
+			certified.Spans = append(certified.Spans, state.Span{FirstSequence: o.state.GetLastStream().Next, Count: 1, FirstSerial: order.Serial})
 		}
 		order.Creation.Order.IsPlacedByName = true
-		err := o.applyCommand(commandCreateOrder, &order.Creation)
+		err := o.applyCommand(state.CommandCreateOrder, &order.Creation)
 		for index := range order.Validations {
-			err = errors.Join(err, o.applyCommand(commandRecordValidation, &order.Validations[index]))
+			err = errors.Join(err, o.applyCommand(state.CommandRecordValidation, &order.Validations[index]))
 		}
-		if err = errors.Join(err, o.applyCommand(commandFinalizeOrder, &order.Finalization)); err != nil {
+		if err = errors.Join(err, o.applyCommand(state.CommandFinalizeOrder, &order.Finalization)); err != nil {
 			return err
 		}
 	}
-	return o.applyCommand(commandCertified, &certified)
+	return o.applyCommand(state.CommandCertified, &certified)
 }
 
 // Commit ends a Raft entry, and returns the run that the leader sends to the sequencer for it.
@@ -125,8 +126,8 @@ func (o *Offline) Commit() (*sequencerapi.Run, error) {
 		return nil, err
 	}
 	run := &sequencerapi.Run{Shard: o.config.Number, FirstSequence: o.submittedCount}
-	o.submittedCount = o.state.getLastStream().Next
-	if err := scanIssuances(o.buffer, run.Epoch, run.FirstSequence, o.submittedCount, func(issuance *shardapi.Issuance) bool {
+	o.submittedCount = o.state.GetLastStream().Next
+	if err := state.ScanIssuances(o.buffer, run.Epoch, run.FirstSequence, o.submittedCount, func(issuance *shardapi.Issuance) bool {
 		run.Entries = append(run.Entries, sequencerapi.RunEntry{Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline})
 		return true
 	}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
@@ -107,11 +108,11 @@ func replyWithResult[Reply any](reply func(*Reply, error), result *Reply, err er
 }
 
 // queueSnapshotRead replies with the result of read, which runs off the loop on a snapshot, without the order cache and the counters.
-func queueSnapshotRead[Reply any](s *Shard, queue *readQueue, read func(*state, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
+func queueSnapshotRead[Reply any](s *Shard, queue *readQueue, read func(*state.State, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
 	var result *Reply
 	s.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error {
 		return buffer.ReadSnapshot(func(snapshot writebuffer.View) error {
-			view, err := s.state.openView(snapshot)
+			view, err := s.state.OpenView(snapshot)
 			if err == nil {
 				result, err = read(view, snapshot)
 			}
@@ -121,7 +122,7 @@ func queueSnapshotRead[Reply any](s *Shard, queue *readQueue, read func(*state, 
 }
 
 // queueOrderRead is queueSnapshotRead for the reads of older orders.
-func queueOrderRead[Reply any](s *Shard, read func(*state, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
+func queueOrderRead[Reply any](s *Shard, read func(*state.State, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
 	if len(s.orderReads.reads) >= maxQueuedOrderReads {
 		reply(nil, fmt.Errorf("%w: %d reads of older orders are queued", rpc.ErrOverloaded, maxQueuedOrderReads))
 		return
@@ -131,33 +132,23 @@ func queueOrderRead[Reply any](s *Shard, read func(*state, writebuffer.Reader) (
 
 // cacheOrders reads the orders with ids off the loop, and adds them to the order cache before it calls done.
 func (s *Shard) cacheOrders(ids []shardapi.OrderID, done func(error)) {
-	loads := make([]orderLoad, len(ids))
-	for i, id := range ids {
-		loads[i] = s.state.orders.startLoad(id)
-	}
-	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
-		for i := 0; i < len(loads) && err == nil; i++ {
-			loads[i].stored, err = readOrder(reader, loads[i].id)
-		}
-		return err
-	}, func(err error) {
-		for _, load := range loads {
-			s.state.orders.finishLoad(load)
-		}
+	load := s.state.StartLoad(ids)
+	s.queueRead(&s.pointReads, load.Read, func(err error) {
+		s.state.FinishLoad(load)
 		done(err)
 	})
 }
 
 // prefetchSources lets a follower finalize order without a read on the loop.
 func (s *Shard) prefetchSources(order *shardapi.Order) {
-	if ids := s.state.orders.listUncachedSources(order); len(ids) > 0 && len(s.pointReads.reads) < maxPrefetchBacklog {
+	if ids := s.state.ListUncachedSources(order); len(ids) > 0 && len(s.pointReads.reads) < maxPrefetchBacklog {
 		s.cacheOrders(ids, func(error) {})
 	}
 }
 
 // withCachedSources calls next once the orders whose authorizations order reuses have been read, or else fail.
 func (s *Shard) withCachedSources(order *shardapi.Order, fail func(error), next func()) {
-	s.withCachedOrders(s.state.orders.listUncachedSources(order), fail, next)
+	s.withCachedOrders(s.state.ListUncachedSources(order), fail, next)
 }
 
 func (s *Shard) withCachedOrders(ids []shardapi.OrderID, fail func(error), next func()) {
@@ -177,21 +168,9 @@ func (s *Shard) withCachedOrders(ids []shardapi.OrderID, fail func(error), next 
 // withOrder returns a function that calls synchronize once the order that a request names, and its sources, have been read.
 func withOrder[Request any](s *Shard, getID func(*Request) shardapi.OrderID, synchronize func(*Request, func(error))) func(*Request, func(error)) {
 	return func(request *Request, done func(error)) {
-		id, cache := getID(request), &s.state.orders
-		if cache.coversWithSources(id) {
-			synchronize(request, done)
-			return
-		}
-		var ids []shardapi.OrderID
-		if !cache.covers(id) {
-			ids = append(ids, id)
-		}
-		s.withCachedOrders(ids, done, func() {
-			order := new(shardapi.Order)
-			if stored := cache.orders[id]; stored != nil {
-				order = &stored.order
-			}
-			s.withCachedSources(order, done, func() { synchronize(request, done) })
+		id := getID(request)
+		s.withCachedOrders(s.state.ListUncached(id), done, func() {
+			s.withCachedOrders(s.state.ListUncached(id), done, func() { synchronize(request, done) })
 		})
 	}
 }
@@ -199,17 +178,17 @@ func withOrder[Request any](s *Shard, getID func(*Request) shardapi.OrderID, syn
 // respondToOrderRead reads an older order off the loop, and leaves the order cache to the orders in
 // progress. After a landmark, downloads of such orders outnumber new orders (journal/landmark-downloads.md).
 func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
-	if s.state.orders.coversWithSources(request.ID) {
+	if len(s.state.ListUncached(request.ID)) == 0 {
 		return s.respondWithOrder(request, reply)
 	}
 	leaderTime := s.getLeaderTime()
-	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.OrderReply, error) {
+	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.OrderReply, error) {
 		if request.WithIssuance {
-			if result, err := readValidOrder(reader, request.ID); result != nil || err != nil {
+			if result, err := state.ReadValidOrder(reader, request.ID); result != nil || err != nil {
 				return result, err
 			}
 		}
-		current, err := view.getOrderState(reader, request.ID)
+		current, err := view.GetOrderState(reader, request.ID)
 		return &shardapi.OrderReply{State: current, LeaderTime: leaderTime}, err
 	}, func(result *shardapi.OrderReply, err error) {
 		if err == nil && result.State != nil && mustWait(request, result.State) {
@@ -223,40 +202,40 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 }
 
 func (s *Shard) respondToAuthorizationRead(id *shardapi.AuthorizationID, reply func(*shardapi.AuthorizationReply, error)) error {
-	if s.state.orders.covers(id.Order) {
+	if s.state.IsCached(id.Order) {
 		return respondWith(s.readAuthorization)(id, reply)
 	}
-	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.AuthorizationReply, error) {
-		return view.describeAuthorization(reader, *id)
+	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.AuthorizationReply, error) {
+		return view.DescribeAuthorization(reader, *id)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondWithOrderList(request *shardapi.ListOrdersRequest, reply func(*shardapi.ListOrdersReply, error)) error {
-	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.ListOrdersReply, error) {
-		return view.listOrders(reader, s.state.partitions.getAll(), request)
+	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.ListOrdersReply, error) {
+		return view.ListOrders(reader, request)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondWithIssuance(position *shardapi.Position, reply func(*shardapi.IssuanceReply, error)) error {
-	queueSnapshotRead(s, &s.pointReads, func(view *state, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
-		return view.readIssuanceReply(reader, *position)
+	queueSnapshotRead(s, &s.pointReads, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
+		return view.ReadIssuanceReply(reader, *position)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondToIssuanceSearch(request *shardapi.SerialRequest, reply func(*shardapi.IssuanceReply, error)) error {
-	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
-		return view.findIssuance(reader, request.Serial)
+	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
+		return view.FindIssuance(reader, request.Serial)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondWithControl(request *shardapi.ControlRequest, reply func(*shardapi.ControlReply, error)) error {
 	overrideID := s.replica.GetOverrideID()
-	queueSnapshotRead(s, &s.pointReads, func(view *state, reader writebuffer.Reader) (*shardapi.ControlReply, error) {
-		return view.readControl(reader, request, overrideID)
+	queueSnapshotRead(s, &s.pointReads, func(view *state.State, reader writebuffer.Reader) (*shardapi.ControlReply, error) {
+		return view.ReadControl(reader, request, overrideID)
 	}, reply)
 	return nil
 }

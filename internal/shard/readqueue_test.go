@@ -21,20 +21,22 @@ func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
 			f.checkStatus(order, status)
 		}
 		for _, order := range []*shardapi.Order{ready, valid, pending} {
-			state := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State
-			state.Time -= f.shard.state.metadata.Time
+			current := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State
+			current.Time -= f.shard.state.GetMetadata().Time
 			authorization := call(f, shardapi.GetAuthorization, new(order.AuthorizationID(0)))
-			authorization.Time -= f.shard.state.metadata.Time
-			encoded = append(append(encoded, rpc.Encode(state)...), rpc.Encode(authorization)...)
+			authorization.Time -= f.shard.state.GetMetadata().Time
+			encoded = append(append(encoded, rpc.Encode(current)...), rpc.Encode(authorization)...)
 		}
 		return append(encoded, rpc.Encode(call(f, shardapi.ListOrders, &shardapi.ListOrdersRequest{Account: testAccount}))...)
 	}
 	expected := poll()
-	f.shard.loop.Post(func() { _ = f.shard.state.orders.reset(f.shard.replica.BufferedState()) })
+	f.shard.loop.Post(func() { _ = f.shard.state.Load(f.shard.replica.BufferedState()) })
 	if actual := poll(); !bytes.Equal(actual, expected) {
 		t.Errorf("without the cache the replies are %q, expected %q", actual, expected)
 	}
-	if count := len(f.shard.state.orders.orders); count != 0 { // Every read on the loop fills the cache.
-		t.Errorf("%d orders were read on the loop, expected 0", count)
+	for _, order := range []*shardapi.Order{ready, valid, pending} {
+		if f.shard.state.IsCached(order.ID) { // Every read on the loop fills the cache.
+			t.Errorf("order %v was read on the loop", order.ID)
+		}
 	}
 }

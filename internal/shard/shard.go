@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
@@ -35,7 +36,7 @@ type Shard struct {
 	logger       *slog.Logger
 	replica      *raftgroup.Replica
 	metrics      *metrics
-	state        state
+	state        *state.State
 	buffer       *writebuffer.Buffer // of the loaded state
 	leases       leaseTracker
 	leader       *leader // nil unless this replica leads
@@ -48,7 +49,7 @@ type Shard struct {
 	pointReads, orderReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for a read.
 	queuedCount atomic.Int64
-	stopwatch   retention.Stopwatch // extends state.ages
+	stopwatch   retention.Stopwatch // extends state.GetAges
 	command     []byte              // the buffer in which propose encodes
 }
 
@@ -57,14 +58,14 @@ func Start(config Config) (*Shard, error) {
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer, config.Raft.Loop.Now())}
 	s.metrics.activity.Serve(config.Raft.Mux)
 	s.leases.loop = s.loop
-	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount, onOrderCreated: s.prefetchSources}
+	s.state = state.New(config.Number, state.Observer{OnAccountRestricted: s.leases.withholdAccount, OnOrderCreated: s.prefetchSources})
 	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
 		return nil, err
 	}
 	s.registerHandlers(config.Raft.Mux)
-	s.loop.After(expiryInterval, s.proposeExpiry)
+	s.loop.After(state.ExpiryInterval, s.proposeExpiry)
 	return s, nil
 }
 
@@ -86,19 +87,18 @@ func (s *Shard) SetBuffer(buffer *writebuffer.Buffer) { s.buffer = buffer }
 // Load implements raftgroup.StateMachine.
 func (s *Shard) Load(pebble.Reader) error {
 	s.leases.withholdAll()
-	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
-	return s.state.load(s.buffer)
+	defer s.stopwatch.Observe(s.state.GetAges(), s.loop.Monotonic)
+	return s.state.Load(s.buffer)
 }
 
 // Apply implements raftgroup.StateMachine.
 func (s *Shard) Apply(_ *pebble.Batch, command []byte) (any, error) {
-	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
-	err := s.state.apply(s.buffer, command)
-	return s.state.result, err
+	defer s.stopwatch.Observe(s.state.GetAges(), s.loop.Monotonic)
+	return s.state.Apply(s.buffer, command)
 }
 
 // ApplyOverride implements raftgroup.OverrideObserver.
-func (s *Shard) ApplyOverride(*pebble.Batch) error { return s.state.startEpoch(s.buffer) }
+func (s *Shard) ApplyOverride(*pebble.Batch) error { return s.state.StartEpoch(s.buffer) }
 
 // SetLeader implements raftgroup.StateMachine.
 func (s *Shard) SetLeader(isLeader bool) {
@@ -119,7 +119,7 @@ func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
 // proposeAt is propose with stamp as the time of the command, and with the command's result.
 func (s *Shard) proposeAt(kind byte, stamp time.Time, message msgp.Marshaler, done func(any, error)) {
 	var err error
-	if s.command, err = appendCommand(s.command[:0], kind, stamp, message); err != nil {
+	if s.command, err = state.AppendCommand(s.command[:0], kind, stamp, message); err != nil {
 		done(nil, err)
 		return
 	}

@@ -8,17 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
-	"heliotrope.example/mtca/internal/writebuffer/buffertest"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -253,7 +251,7 @@ func TestUncachedDownloadEqualsTheCachedOne(t *testing.T) {
 	f.stalled = true
 	uncertified := f.createReadyOrder("d.test")
 	f.finalize(uncertified, "d.test")
-	if err := f.shard.state.orders.reset(f.shard.replica.BufferedState()); err != nil {
+	if err := f.shard.state.Load(f.shard.replica.BufferedState()); err != nil {
 		t.Fatal(err)
 	}
 	if reply := f.checkStatus(uncertified, acme.StatusProcessing); reply.Issuance != nil {
@@ -408,10 +406,10 @@ func TestEvictedOrdersKeepTheirState(t *testing.T) {
 	for i := range names {
 		names[i] = fmt.Sprintf("%d.test", i)
 	}
-	for range maxCachedIdentifiers / len(names) {
+	for range state.MaxCachedIdentifiers / len(names) {
 		f.createOrder(names...)
 	}
-	if f.shard.state.orders.orders[order.ID] != nil {
+	if f.shard.state.IsCached(order.ID) {
 		t.Fatal("the order is still cached")
 	}
 	f.checkStatus(order, acme.StatusReady)
@@ -458,53 +456,5 @@ func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
 	}
 	if !finalizeAfter(func() { f.world.Run(time.Minute) }) || !finalizeAfter(restart) || finalizeAfter(func() {}) {
 		t.Error("expected a refusal after the lease and in another term, and none otherwise")
-	}
-}
-
-func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
-	serials := []mtc.Serial{mtc.NewSerial(1, 5), 0, 0, 0, mtc.NewSerial(1, 9), 0}
-	s := state{metadata: metadata{Streams: []stream{{Certified: uint64(len(serials))}}}}
-	batch := buffertest.Open(t, vfs.NewMem())
-	for index, serial := range serials {
-		sequence := uint64(index)
-		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableSpans, 0, sequence), &span{FirstSequence: sequence, Count: 1, FirstSerial: serial}))
-		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
-	}
-	for _, index := range []int64{0, 4} {
-		if reply, err := s.findIssuance(batch, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
-			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], reply, err, index)
-		}
-	}
-}
-
-// Each partition holds every third ID, so a page takes its IDs from all of them.
-func TestOrderListMergesPartitions(t *testing.T) {
-	batch, startTime := buffertest.Open(t, vfs.NewMem()), time.Unix(1_800_000_000, 0)
-	s := loadTestState(t, batch)
-	var expected []listedOrder
-	for i := range 4 * listPageSize {
-		s.metadata.Streams[0].Next = uint64(i % 3 * partitionSize)
-		order := shardapi.Order{ID: shardapi.NewOrderID(0, startTime.Add(time.Duration(i)*time.Minute))}
-		order.Account[11] = byte(i % 4) // The even values are the neighbors of testAccount.
-		outcome := orderOutcome(i / 6 % 3)
-		if i%2 == 1 {
-			order.Account = testAccount
-			expected = append(expected, listedOrder{order.ID, outcome})
-		}
-		s.indexOrder(batch, &order, outcomeOpen)
-		s.metadata.Streams[0].Next += uint64(i / 18 % 2 * partitionSize)
-		s.indexOrder(batch, &order, outcome)
-	}
-	for _, partitions := range [][]partition{s.partitions.getAll(), loadTestState(t, batch).partitions.getAll()} {
-		var after shardapi.OrderID
-		for _, page := range [][]listedOrder{expected[:listPageSize], expected[listPageSize:], nil} {
-			actual, err := findListedOrders(batch, partitions, testAccount, after)
-			if err != nil || !slices.Equal(actual, page) {
-				t.Fatalf("the page after %v has %d IDs and error %v, expected %d others", after, len(actual), err, len(page))
-			}
-			if len(actual) > 0 {
-				after = actual[len(actual)-1].id
-			}
-		}
 	}
 }

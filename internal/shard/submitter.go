@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -51,7 +52,7 @@ func (s *submitter) resetOutcomeDeadline() {
 
 // updateOutcomeDeadline follows each run. Only a ready sequencer accepts one.
 func (s *submitter) updateOutcomeDeadline(isAccepted bool) {
-	switch backlog := s.state.findBacklog(); {
+	switch backlog := s.state.FindBacklog(); {
 	case !isAccepted || backlog.Certified == backlog.Next:
 		s.resetOutcomeDeadline()
 	case s.outcomeDeadline == 0:
@@ -68,7 +69,7 @@ func (s *submitter) resume() {
 }
 
 func (s *submitter) submitRun() {
-	backlog := s.state.findBacklog()
+	backlog := s.state.FindBacklog()
 	if s.submitting || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
@@ -86,7 +87,7 @@ func (s *submitter) submitRun() {
 	if s.loop.CheckClock() == nil {
 		run.Time = s.loop.Now().Unix()
 	}
-	run.IsRestored = run.Epoch != s.state.getLastStream().Epoch
+	run.IsRestored = run.Epoch != s.state.GetLastStream().Epoch
 	s.submitting = true
 	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
 		delay := runInterval
@@ -124,7 +125,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 	}
 	// A restored sequencer may ask for deleted records, which precede all others. It logs an empty entry as a null entry.
 	for next < run.DecidedSequence {
-		stored, err := getIssuance(s.replica.BufferedState(), shardapi.Position{Epoch: run.Epoch, Sequence: next})
+		stored, err := state.GetIssuance(s.replica.BufferedState(), shardapi.Position{Epoch: run.Epoch, Sequence: next})
 		if stored != nil {
 			break
 		}
@@ -132,12 +133,12 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 			return isFull, err
 		}
 	}
-	err = scanIssuances(s.replica.BufferedState(), run.Epoch, next, end, addEntry)
+	err = state.ScanIssuances(s.replica.BufferedState(), run.Epoch, next, end, addEntry)
 	return isFull, err
 }
 
 func (s *submitter) awaitOutcome() {
-	backlog := s.state.findBacklog()
+	backlog := s.state.FindBacklog()
 	if s.awaiting || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
@@ -178,7 +179,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 		finish(runInterval)
 		return
 	}
-	s.propose(commandCertified, command, func(err error) {
+	s.propose(state.CommandCertified, command, func(err error) {
 		if err != nil || s.stopped {
 			finish(retryDelay)
 			return
@@ -197,9 +198,9 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 // compareSpans checks the logged leaf hashes against the backlog of epoch. It ignores entries
 // beyond the backlog, which the sequencer has only after a rollback of this shard.
 // It also returns the orders that the command makes valid.
-func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, []shardapi.OrderID, error) {
-	backlog := *s.state.findStream(epoch)
-	command := &certifiedCommand{Epoch: epoch, ListsNullSequences: true}
+func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*state.CertifiedCommand, []shardapi.OrderID, error) {
+	backlog := s.state.GetStream(epoch)
+	command := &state.CertifiedCommand{Epoch: epoch, ListsNullSequences: true}
 	var issued []shardapi.OrderID
 	next, nullHash := backlog.Certified, mtc.HashLeaf(mtc.NullEntry())
 	for _, reported := range spans {
@@ -211,7 +212,7 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 			return nil, nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
 		}
 		count := uint64(len(hashes))
-		err := scanIssuances(s.replica.BufferedState(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
+		err := state.ScanIssuances(s.replica.BufferedState(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
 			if issuance.LeafHash != hashes[0] || issuance.HasExpired(s.stampTime) {
 				command.Rejected = append(command.Rejected, issuance.Order)
 			} else {
@@ -226,7 +227,7 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 		if err != nil || len(hashes) > 0 {
 			return nil, nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
 		}
-		command.Spans = append(command.Spans, span{FirstSequence: next, Count: count, FirstSerial: reported.FirstSerial})
+		command.Spans = append(command.Spans, state.Span{FirstSequence: next, Count: count, FirstSerial: reported.FirstSerial})
 		next += count
 	}
 	return command, issued, nil

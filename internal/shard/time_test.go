@@ -8,6 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -148,11 +149,11 @@ func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
 	f.world.Run(time.Second)
 	f.checkStatus(order, acme.StatusValid)
 	// The mark of this expiry is between the certification and the order's own time.
-	f.advanceClock(maxTimeHold + maxTimestampAge + 10*time.Second)
+	f.advanceClock(state.MaxTimeHold + state.MaxTimestampAge + 10*time.Second)
 	f.expireAfter(0)
 	f.advanceClock(shardapi.OrderRetention)
 	f.expireAfter(shardapi.OrderRetention)
-	if testutil.Must(getRecord[shardapi.Order](f.shard.replica.BufferedState(), makeOrderKey(order.ID, partOrder))) == nil {
+	if stored, _, err := f.shard.state.GetOrder(f.shard.replica.BufferedState(), order.ID); err != nil || stored == nil {
 		t.Fatal("the order is deleted together with its span")
 	}
 	for range 2 { // The restart empties the caches.

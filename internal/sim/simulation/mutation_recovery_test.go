@@ -26,7 +26,7 @@ func listRecoveryMutations() []mutation {
 			"deleted log taken for an old one", "raftgroup/session.go", "s.last.Index < r.appliedBeforeDeletion", "false",
 			"../../raftgroup", "TestFilesDeletedOnAllReplicasWithout", "ready without an acknowledged command",
 		},
-		{"order from before an override finalized", "shard/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
+		{"order from before an override finalized", "shard/state/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
 		{
 			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)", "false",
 			".", "TestSeeds", " violated",

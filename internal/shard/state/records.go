@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"time"
@@ -10,15 +10,15 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand comparison expireCommand historyProgress diversion layout
+//msgp:vartuple Metadata Stream Span validationRecord indexRecord CertifiedCommand Comparison ExpireCommand HistoryProgress Diversion Layout
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
 
-type metadata struct {
+type Metadata struct {
 	Version uint8
 	// Streams is indexed by epoch. New entries join the last one.
-	Streams []stream
+	Streams []Stream
 	// ExpiryClock is a Unix time that starts at the first order, and follows the leader's clock no faster than the
 	// running time passes. The commands of earlier releases delete by it.
 	ExpiryClock int64
@@ -37,7 +37,7 @@ type metadata struct {
 	// The state includes every account record that the sequencer has stored at CopyPosition or before.
 	CopyPosition sequencerapi.CopyPosition
 	// Diversions is in the order of their last use.
-	Diversions []diversion
+	Diversions []Diversion
 	// CheckedEnd is the last entry of a checked history, which the lineage may forget before the next check. Its Epoch is 0.
 	CheckedEnd sequencerapi.CopyPosition
 	// NamePlacementTime is the Unix time of the first order with IsPlacedByName, or 1 if no other order preceded that.
@@ -47,24 +47,24 @@ type metadata struct {
 	// LostLogNumber is the last sequencerapi.ShardPosition.LostLogNumber that a checked history has received.
 	LostLogNumber uint16
 	// Layout is nil until a time command sets it, and then never changes.
-	Layout *layout
+	Layout *Layout
 }
 
-// layout describes the state at the time from which commands write to the indexes.
-type layout struct {
+// Layout describes the state at the time from which commands write to the indexes.
+type Layout struct {
 	Time int64 // in Unix seconds
 	// No order above HighestOrder has partReplacement or a key in tableReplacements.
 	HighestOrder shardapi.OrderID
 }
 
-// diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
-type diversion struct {
+// Diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
+type Diversion struct {
 	WorkingShards []uint16
 	Time          int64
 }
 
-// stream is the sequence of entries that one epoch sends to the sequencer.
-type stream struct {
+// Stream is the sequence of entries that one epoch sends to the sequencer.
+type Stream struct {
 	Epoch uint16
 	// Certified <= Next. The entries in [Certified, Next) are the backlog.
 	Certified uint64
@@ -74,8 +74,8 @@ type stream struct {
 	MarkedCount, ComparedEnd, UnverifiedEnd uint64
 }
 
-// span maps Count consecutive sequence numbers to consecutive serial numbers.
-type span struct {
+// Span maps Count consecutive sequence numbers to consecutive serial numbers.
+type Span struct {
 	FirstSequence uint64
 	Count         uint64
 	FirstSerial   mtc.Serial // 0 if the sequencer had deleted its record, in which case the orders have failed
@@ -97,35 +97,35 @@ type indexRecord struct {
 	Account *shardapi.AccountID       // in a record of kindNameSet
 }
 
-// certifiedCommand records the sequencer's result for the oldest entries of a backlog.
-type certifiedCommand struct {
+// CertifiedCommand records the sequencer's result for the oldest entries of a backlog.
+type CertifiedCommand struct {
 	Epoch uint16
-	Spans []span
+	Spans []Span
 	// Rejected lists the orders whose leaf is not the entry that the shard sent, or is revoked or expired.
 	Rejected []shardapi.OrderID
-	// SetsTime makes this a time command, which sets metadata.Time and metadata.Era. It has no spans.
+	// SetsTime makes this a time command, which sets Metadata.Time and Metadata.Era. It has no spans.
 	SetsTime bool
 	Era      uint32
 	// NullSequences lists the sequence numbers for which the log has a null entry.
 	NullSequences []uint64
 	// HistoryProgress comes without spans too.
-	HistoryProgress *historyProgress
+	HistoryProgress *HistoryProgress
 	// ListsNullSequences is false in the commands of earlier releases.
 	ListsNullSequences bool
 	// Comparison comes without spans too.
-	Comparison *comparison
+	Comparison *Comparison
 	// Layout comes with SetsTime.
-	Layout *layout
+	Layout *Layout
 }
 
-// comparison raises stream.ComparedEnd and stream.UnverifiedEnd.
-type comparison struct {
+// Comparison raises Stream.ComparedEnd and Stream.UnverifiedEnd.
+type Comparison struct {
 	End, UnverifiedEnd uint64
 	NullSequences      []uint64
 }
 
-// historyProgress sets the fields of metadata with these names, and Position sets metadata.CopyPosition.
-type historyProgress struct {
+// HistoryProgress sets the fields of metadata with these names, and Position sets Metadata.CopyPosition.
+type HistoryProgress struct {
 	CheckedHistoryID uint64
 	Position         sequencerapi.CopyPosition
 	Keys             [][]byte // has no effect; stored commands have the field
@@ -134,8 +134,8 @@ type historyProgress struct {
 	LostLogNumber    uint16
 }
 
-// expireCommand deletes the records that are past their retention.
-type expireCommand struct {
+// ExpireCommand deletes the records that are past their retention.
+type ExpireCommand struct {
 	IssuanceRetentionSeconds int64
 	RunningTime              time.Duration // 0 in the commands of earlier releases
 }

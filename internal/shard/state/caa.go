@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 
 // forbidReuse marks the authorizations of order whose CAA records, according to problem, forbid only the
 // method of their validation. They stay valid for the orders that have them.
-func (s *state) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, problem *acme.Problem) error {
+func (s *State) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, problem *acme.Problem) error {
 	for index, identifier := range order.Identifiers {
 		if problem == nil || !slices.ContainsFunc(problem.Subproblems, func(cause *acme.Problem) bool {
 			return cause != nil && cause.AllowsOtherMethod && cause.Identifier != nil && *cause.Identifier == identifier
@@ -31,7 +31,7 @@ func (s *state) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, pr
 }
 
 // confirmReusable is confirmControl, but also rejects an authorization that forbidReuse has marked.
-func (s *state) confirmReusable(reader writebuffer.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
+func (s *State) confirmReusable(reader writebuffer.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
 	if source == nil || source.validations[id.Index].IsForbidden {
 		return false, err

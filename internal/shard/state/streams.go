@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"cmp"
@@ -15,29 +15,32 @@ import (
 
 type epochSpan struct {
 	epoch uint16
-	span
+	Span
 }
 
 // findStream returns the stream of epoch, or nil.
-func (s *state) findStream(epoch uint16) *stream {
+func (s *State) findStream(epoch uint16) *Stream {
 	if int(epoch) >= len(s.metadata.Streams) {
 		return nil
 	}
 	return &s.metadata.Streams[epoch]
 }
 
-// findBacklog returns the oldest stream with uncertified entries, or an empty one.
-func (s *state) findBacklog() stream {
+// GetStream returns the stream of epoch, which must exist.
+func (s *State) GetStream(epoch uint16) Stream { return s.metadata.Streams[epoch] }
+
+// FindBacklog returns the oldest stream with uncertified entries, or an empty one.
+func (s *State) FindBacklog() Stream {
 	for _, candidate := range s.metadata.Streams {
 		if candidate.Certified < candidate.Next {
 			return candidate
 		}
 	}
-	return stream{}
+	return Stream{}
 }
 
-// countEntries returns the numbers of finalized and of certified entries over all epochs.
-func (s *state) countEntries() (finalized, certified uint64) {
+// CountEntries returns the numbers of finalized and of certified entries over all epochs.
+func (s *State) CountEntries() (finalized, certified uint64) {
 	for _, counted := range s.metadata.Streams {
 		finalized += counted.Next
 		certified += counted.Certified
@@ -45,12 +48,12 @@ func (s *state) countEntries() (finalized, certified uint64) {
 	return finalized, certified
 }
 
-func (s *state) isCertified(position shardapi.Position) bool {
+func (s *State) IsCertified(position shardapi.Position) bool {
 	return position.Sequence < s.findStream(position.Epoch).Certified
 }
 
 // appendIssuance completes issuance from its order and appends it to the current stream.
-func (s *state) appendIssuance(batch *writebuffer.Buffer, issuance *shardapi.Issuance) (shardapi.Position, error) {
+func (s *State) appendIssuance(batch *writebuffer.Buffer, issuance *shardapi.Issuance) (shardapi.Position, error) {
 	stored, err := s.orders.get(batch, issuance.Order)
 	if err != nil {
 		return shardapi.Position{}, err
@@ -76,13 +79,13 @@ func (s *state) appendIssuance(batch *writebuffer.Buffer, issuance *shardapi.Iss
 	return position, s.putMetadata(batch)
 }
 
-func getIssuance(reader writebuffer.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
+func GetIssuance(reader writebuffer.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
 	return getRecord[shardapi.Issuance](reader, makePositionKey(tableIssuances, position.Epoch, position.Sequence))
 }
 
-// scanIssuances calls visit with the records of epoch in [start, end) until it returns false.
+// ScanIssuances calls visit with the records of epoch in [start, end) until it returns false.
 // The record is valid only during the call.
-func scanIssuances(reader writebuffer.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
+func ScanIssuances(reader writebuffer.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
 	var issuance shardapi.Issuance
 	lower, upper := makePositionKey(tableIssuances, epoch, start), makePositionKey(tableIssuances, epoch, end)
 	return reader.Scan(lower, upper, func(_, value []byte) (bool, error) {
@@ -93,49 +96,49 @@ func scanIssuances(reader writebuffer.Reader, epoch uint16, start, end uint64, v
 
 // scanSpans calls visit with the spans of epoch from the one that contains start, until it
 // returns false.
-func scanSpans(reader writebuffer.Reader, epoch uint16, start uint64, visit func(span) bool) error {
+func scanSpans(reader writebuffer.Reader, epoch uint16, start uint64, visit func(Span) bool) error {
 	lower, upper := makePositionKey(tableSpans, epoch, start), makePositionKey(tableSpans, epoch, math.MaxUint64)
 	return reader.Scan(lower, upper, func(_, value []byte) (bool, error) {
-		var visited span
+		var visited Span
 		_, err := visited.UnmarshalMsg(value)
 		return err == nil && visit(visited), err
 	})
 }
 
-// errSpanDeleted means that a certified position is past its retention.
-var errSpanDeleted = errors.New("the span is deleted")
+// ErrSpanDeleted means that a certified position is past its retention.
+var ErrSpanDeleted = errors.New("the span is deleted")
 
-// findSerial returns the serial number of the entry at position, or 0 before its certification.
-func (s *state) findSerial(reader writebuffer.Reader, position shardapi.Position) (mtc.Serial, error) {
-	if !s.isCertified(position) {
+// FindSerial returns the serial number of the entry at position, or 0 before its certification.
+func (s *State) FindSerial(reader writebuffer.Reader, position shardapi.Position) (mtc.Serial, error) {
+	if !s.IsCertified(position) {
 		return 0, nil
 	}
 	last := &s.lastSpan
 	if last.epoch != position.Epoch || !last.contains(position.Sequence) {
 		found, err := findSpan(reader, position)
-		if *last = (epochSpan{epoch: position.Epoch, span: found}); err != nil || !found.contains(position.Sequence) {
-			return 0, cmp.Or(err, errSpanDeleted)
+		if *last = (epochSpan{epoch: position.Epoch, Span: found}); err != nil || !found.contains(position.Sequence) {
+			return 0, cmp.Or(err, ErrSpanDeleted)
 		}
 	}
-	return last.getSerial(position.Sequence), nil
+	return last.GetSerial(position.Sequence), nil
 }
 
 // findSpan returns the span that contains position, if there is one.
-func findSpan(reader writebuffer.Reader, position shardapi.Position) (found span, err error) {
-	err = scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
+func findSpan(reader writebuffer.Reader, position shardapi.Position) (found Span, err error) {
+	err = scanSpans(reader, position.Epoch, position.Sequence, func(first Span) bool {
 		found = first
 		return false
 	})
 	return found, err
 }
 
-// findIssuance looks for the record with serial. Within an epoch, serial numbers grow with sequence numbers.
-func (s *state) findIssuance(reader writebuffer.Reader, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
+// FindIssuance looks for the record with serial. Within an epoch, serial numbers grow with sequence numbers.
+func (s *State) FindIssuance(reader writebuffer.Reader, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
 	for _, searched := range s.metadata.Streams {
-		var candidate span // the first that ends after serial
+		var candidate Span // the first that ends after serial
 		sort.Search(int(searched.Certified), func(sequence int) bool {
-			var found span
-			err = cmp.Or(err, scanSpans(reader, searched.Epoch, uint64(sequence), func(next span) bool {
+			var found Span
+			err = cmp.Or(err, scanSpans(reader, searched.Epoch, uint64(sequence), func(next Span) bool {
 				if next.FirstSerial != 0 {
 					found = next
 				}
@@ -148,21 +151,21 @@ func (s *state) findIssuance(reader writebuffer.Reader, serial mtc.Serial) (repl
 			return true
 		})
 		if offset := uint64(serial - candidate.FirstSerial); err == nil && offset < candidate.Count {
-			return s.readIssuanceReply(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
+			return s.ReadIssuanceReply(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
 		}
 	}
 	return &shardapi.IssuanceReply{}, err
 }
 
-func (s span) contains(sequence uint64) bool { return sequence-s.FirstSequence < s.Count }
+func (s Span) contains(sequence uint64) bool { return sequence-s.FirstSequence < s.Count }
 
-func (s span) getSerial(sequence uint64) mtc.Serial {
+func (s Span) GetSerial(sequence uint64) mtc.Serial {
 	return s.FirstSerial + mtc.Serial(sequence-s.FirstSequence)
 }
 
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
 // certified position is a duplicate.
-func (s *state) recordCertified(batch *writebuffer.Buffer, now time.Time, command *certifiedCommand) error {
+func (s *State) recordCertified(batch *writebuffer.Buffer, now time.Time, command *CertifiedCommand) error {
 	if command.HistoryProgress != nil {
 		return s.recordHistoryProgress(batch, command.HistoryProgress)
 	}
@@ -197,10 +200,12 @@ func (s *state) recordCertified(batch *writebuffer.Buffer, now time.Time, comman
 	return errors.Join(s.markNullEntries(batch, command.Epoch, command.NullSequences), s.putMetadata(batch))
 }
 
-// startEpoch starts a new stream, because the sequencer may know later sequence numbers of the
+// StartEpoch starts a new stream, because the sequencer may know later sequence numbers of the
 // current one from entries that a rollback lost.
-func (s *state) startEpoch(batch *writebuffer.Buffer) error {
-	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: uint16(len(s.metadata.Streams))})
+func (s *State) StartEpoch(batch *writebuffer.Buffer) error {
+	s.metadata.Streams = append(s.metadata.Streams, Stream{Epoch: uint16(len(s.metadata.Streams))})
 	resetKeyCursors(batch)
 	return s.putMetadata(batch)
 }
+
+func (s *State) GetLastStream() Stream { return s.metadata.Streams[len(s.metadata.Streams)-1] }

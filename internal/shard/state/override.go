@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"time"
@@ -16,8 +16,8 @@ func predatesOverride(order *shardapi.Order, overrideID uint64) bool {
 	return overrideID != 0 && order.OverrideID != overrideID
 }
 
-// failIfOverridden makes request fail its order if that predates an override, because the log may have its leaf already (I5).
-func (s *state) failIfOverridden(reader writebuffer.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
+// FailIfOverridden makes request fail its order if that predates an override, because the log may have its leaf already (I5).
+func (s *State) FailIfOverridden(reader writebuffer.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
 	if overrideID == 0 {
 		return nil
 	}
@@ -31,7 +31,7 @@ func (s *state) failIfOverridden(reader writebuffer.Reader, request *shardapi.Fi
 
 // skipOverriddenValidations follows record, which is nil or of kindControl, to the latest unexpired validation whose
 // order does not predate the override overrideID. It returns nil if there is none.
-func (s *state) skipOverriddenValidations(reader writebuffer.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
+func (s *State) skipOverriddenValidations(reader writebuffer.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
 	if record == nil || overrideID == 0 {
 		return record, nil
 	}

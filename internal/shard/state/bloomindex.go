@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"encoding/binary"
@@ -43,7 +43,7 @@ func newGeneration(number uint32) *generation {
 	return &generation{number: number, filter: new([filterWordCount]atomic.Uint64)}
 }
 
-// bloomIndex is the index that commands write until the state has a metadata.Layout. Only its last generation receives
+// bloomIndex is the index that commands write until the state has a Metadata.Layout. Only its last generation receives
 // records, and a Bloom filter for each selects the generations to read. It is empty 11 days after the upgrade.
 type bloomIndex struct {
 	// generations is in ascending order and never empty. It is replaced, never modified.
@@ -120,7 +120,7 @@ func (x *bloomIndex) findRecord(reader writebuffer.Reader, hash hashindex.Hash) 
 }
 
 // putBloomRecord makes record the latest one for hash. now is in Unix seconds.
-func (s *state) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashindex.Hash, record msgp.Marshaler) error {
+func (s *State) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashindex.Hash, record msgp.Marshaler) error {
 	last := s.indexes.Load().earlier.getLast()
 	s.indexes.Load().earlier.setBitCount += last.addHash(hash)
 	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.indexes.Load().earlier.setBitCount < fullFilterBitCount {
@@ -130,7 +130,7 @@ func (s *state) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashin
 }
 
 // closeGeneration stores the filter of the last generation and starts another, in one batch.
-func (s *state) closeGeneration(batch *writebuffer.Buffer, now int64) error {
+func (s *State) closeGeneration(batch *writebuffer.Buffer, now int64) error {
 	closed := s.indexes.Load().earlier.getLast()
 	closed.closeTime = max(now, s.metadata.ExpiryClock)
 	s.metadata.IndexGeneration, s.indexes.Load().earlier.setBitCount = closed.number+1, 0

@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"slices"
@@ -15,7 +15,7 @@ import (
 
 // recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
 // isExempt means that it has used the exemption of a due replacement.
-func (s *state) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, isExempt bool) error {
+func (s *State) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, isExempt bool) error {
 	for _, key := range order.AttemptKeys {
 		s.counters.Decrement(batch, key)
 	}
@@ -29,8 +29,8 @@ func (s *state) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order 
 	return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
 }
 
-// findPrecedent reports who has finalized an order for exactly identifiers within maxRecordAge. It may run off the loop.
-func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
+// FindPrecedent reports who has finalized an order for exactly identifiers within MaxRecordAge. It may run off the loop.
+func (s *State) FindPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
 	latest, err := s.findNameSet(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
 	switch {
 	case err != nil:
@@ -39,7 +39,7 @@ func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 		return shardapi.PrecedentSameAccount, nil
 	case latest != nil:
 		return shardapi.PrecedentOtherAccount, nil
-	case !s.hasOrdersPlacedByAccount.Load():
+	case !s.hasAccountPlacement.Load():
 		return shardapi.PrecedentNone, nil
 	}
 	own, err := s.findNameSet(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
@@ -49,14 +49,14 @@ func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 	return shardapi.PrecedentSameAccount, nil
 }
 
-// confirmPredecessor sets request.Replaced if request.Order may replace request.Predecessor. It may run off the loop, because an
+// ConfirmPredecessor sets request.Replaced if request.Order may replace request.Predecessor. It may run off the loop, because an
 // issuance record never changes its entry, account or order. The frontend has read from the log that the entry is not null.
-func confirmPredecessor(reader writebuffer.Reader, request *shardapi.CreateOrderRequest) error {
+func ConfirmPredecessor(reader writebuffer.Reader, request *shardapi.CreateOrderRequest) error {
 	if request.Predecessor == nil {
 		return nil
 	}
 	request.Replaced = nil
-	issuance, err := getIssuance(reader, request.Predecessor.Position)
+	issuance, err := GetIssuance(reader, request.Predecessor.Position)
 	if issuance != nil && !issuance.IsNull && readerapi.SummarizeEntry(issuance.Entry) == request.Predecessor.Entry &&
 		request.Order.CheckReplaced(issuance.Account, issuance.Entry) == nil && request.Order.CanClaimAtCreation(issuance.Order) {
 		request.Replaced = &issuance.Order
@@ -64,15 +64,15 @@ func confirmPredecessor(reader writebuffer.Reader, request *shardapi.CreateOrder
 	return err
 }
 
-// updatePlacementFlag sets hasOrdersPlacedByAccount from the metadata.
-func (s *state) updatePlacementFlag() {
+// updatePlacementFlag sets hasAccountPlacement from the metadata.
+func (s *State) updatePlacementFlag() {
 	age := time.Duration(s.metadata.ExpiryClock-s.metadata.NamePlacementTime) * time.Second
-	isRecent := s.metadata.NamePlacementTime == 0 || age <= shardapi.OrderLifetime+maxRecordAge
-	s.hasOrdersPlacedByAccount.Store(s.metadata.ExpiryClock != 0 && isRecent)
+	isRecent := s.metadata.NamePlacementTime == 0 || age <= shardapi.OrderLifetime+MaxRecordAge
+	s.hasAccountPlacement.Store(s.metadata.ExpiryClock != 0 && isRecent)
 }
 
-// selectExemption sets the fields of order that describe its exemption, and returns the charges that the exemption costs.
-func (s *state) selectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.Demand) {
+// SelectExemption sets the fields of order that describe its exemption, and returns the charges that the exemption costs.
+func (s *State) SelectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.Demand) {
 	replacementCharges, renewalCharges := slices.Clip(limits.ReplacementAttempts), []shardapi.Demand{limits.RenewalAttempts}
 	if limits.Precedent != shardapi.PrecedentSameAccount {
 		renewalCharges = append(renewalCharges, limits.TransferAttempts)
@@ -96,3 +96,6 @@ func (s *state) selectExemption(order *shardapi.Order, limits *shardapi.OrderLim
 	}
 	return charges
 }
+
+// HasOrdersPlacedByAccount reports whether an order without IsPlacedByName may be a precedent.
+func (s *State) HasOrdersPlacedByAccount() bool { return s.hasAccountPlacement.Load() }

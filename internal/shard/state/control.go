@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"crypto/sha256"
@@ -17,8 +17,8 @@ const (
 	kindNameSet        = 2 // the latest finalized order of any account for exactly some identifiers
 )
 
-// maxRecordAge is a day more than OrderRetention, which covers the time until a generation of an index is closed.
-const maxRecordAge = shardapi.OrderRetention + 24*time.Hour
+// MaxRecordAge is a day more than OrderRetention, which covers the time until a generation of an index is closed.
+const MaxRecordAge = shardapi.OrderRetention + 24*time.Hour
 
 // hashIdentifiers requires identifiers in the order that the issuance policy gives them.
 func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.Identifier) hashindex.Hash {
@@ -33,7 +33,7 @@ func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.
 
 // indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.
 // No later authorization links to those that it skips, so each is skipped once.
-func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash hashindex.Hash, deactivated *validationRecord) error {
+func (s *State) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash hashindex.Hash, deactivated *validationRecord) error {
 	next := indexRecord{Time: deactivated.Validation.GetLifetimeStart()}
 	for id := deactivated.Previous; id != nil && next.ID == nil; {
 		source, err := s.getAuthorization(batch, *id)
@@ -54,21 +54,21 @@ func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash has
 
 // confirmControl reports whether id is an authorization of account for identifier that succeeded in
 // the current era, after the override overrideID, and was not deactivated.
-func (s *state) confirmControl(reader writebuffer.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
+func (s *State) confirmControl(reader writebuffer.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
 	return source != nil && source.order.Era >= s.metadata.Era && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
 		!predatesOverride(&source.order, overrideID) && source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
 }
 
-// isEstablished reports whether the shard's first order is older than any record of a renewal.
-func (s *state) isEstablished() bool {
-	return s.metadata.ExpiryClock-s.metadata.FirstOrderTime > int64(maxRecordAge.Seconds())
+// IsEstablished reports whether the shard's first order is older than any record of a renewal.
+func (s *State) IsEstablished() bool {
+	return s.metadata.ExpiryClock-s.metadata.FirstOrderTime > int64(MaxRecordAge.Seconds())
 }
 
-// findReusable sets order.Reused to candidates for confirmReused. The leader does
+// FindReusable sets order.Reused to candidates for ConfirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
 // follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.
-func (s *state) findReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
+func (s *State) FindReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
 	order.Reused = nil
 	for i, identifier := range order.Identifiers {
 		record, err := s.findControl(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
@@ -85,8 +85,8 @@ func (s *state) findReusable(reader writebuffer.Reader, order *shardapi.Order, n
 	return nil
 }
 
-// confirmReused removes the candidates from order.Reused that confirmReusable rejects.
-func (s *state) confirmReused(reader writebuffer.Reader, order *shardapi.Order) error {
+// ConfirmReused removes the candidates from order.Reused that confirmReusable rejects.
+func (s *State) ConfirmReused(reader writebuffer.Reader, order *shardapi.Order) error {
 	anyConfirmed := false
 	for i, id := range order.Reused {
 		if id == (shardapi.AuthorizationID{}) {
@@ -106,8 +106,8 @@ func (s *state) confirmReused(reader writebuffer.Reader, order *shardapi.Order) 
 	return nil
 }
 
-func (s *state) readControl(reader writebuffer.Reader, request *shardapi.ControlRequest, overrideID uint64) (*shardapi.ControlReply, error) {
-	now := s.getTime()
+func (s *State) ReadControl(reader writebuffer.Reader, request *shardapi.ControlRequest, overrideID uint64) (*shardapi.ControlReply, error) {
+	now := s.GetTime()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
 		record, err := s.findControl(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
@@ -126,6 +126,6 @@ func (s *state) readControl(reader writebuffer.Reader, request *shardapi.Control
 		}
 	}
 	var err error
-	reply.Precedent, err = s.findPrecedent(reader, request.Account, request.Identifiers, now)
+	reply.Precedent, err = s.FindPrecedent(reader, request.Account, request.Identifiers, now)
 	return reply, err
 }

@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"bytes"
@@ -11,23 +11,23 @@ import (
 )
 
 // isReplaceable reports whether request.Replaced has no replacement, or one that this shard knows to be invalid (RFC 9773, Section 5).
-func (s *state) isReplaceable(reader writebuffer.Reader, now time.Time, request *shardapi.CreateOrderRequest) (bool, error) {
+func (s *State) isReplaceable(reader writebuffer.Reader, now time.Time, request *shardapi.CreateOrderRequest) (bool, error) {
 	if s.metadata.Layout == nil { // These commands ignore the mark of a deleted order.
 		if stored, err := s.orders.get(reader, *request.Replaced); stored == nil {
 			return err == nil, err
 		}
 	}
-	previous, err := s.findReplacement(reader, *request.Replaced, request.LacksEarlierMark)
+	previous, err := s.FindReplacement(reader, *request.Replaced, request.LacksEarlierMark)
 	if err != nil || previous == (shardapi.OrderID{}) {
 		return err == nil, err
 	}
-	current, err := s.getOrderState(reader, previous)
+	current, err := s.GetOrderState(reader, previous)
 	return current != nil && err == nil && current.Status(now) == acme.StatusInvalid, err
 }
 
-// findReplacement returns the order that renews the order id, or the zero ID. It reads nothing unless there is one, or id
+// FindReplacement returns the order that renews the order id, or the zero ID. It reads nothing unless there is one, or id
 // precedes the layout and lacksEarlierMark is not set. It may run off the loop.
-func (s *state) findReplacement(reader writebuffer.Reader, id shardapi.OrderID, lacksEarlierMark bool) (shardapi.OrderID, error) {
+func (s *State) FindReplacement(reader writebuffer.Reader, id shardapi.OrderID, lacksEarlierMark bool) (shardapi.OrderID, error) {
 	x := s.indexes.Load()
 	replacement, err := findIndexRecord[shardapi.OrderID](reader, x.replacements, hashOrderID(id))
 	if !lacksEarlierMark && (x.layout == nil || bytes.Compare(id[:], x.layout.HighestOrder[:]) <= 0) {
@@ -42,7 +42,7 @@ func (s *state) findReplacement(reader writebuffer.Reader, id shardapi.OrderID, 
 
 // markReplacement records that replacement renews the order id. isClaim matters only before the layout, where a new
 // order marks no deleted one.
-func (s *state) markReplacement(batch *writebuffer.Buffer, now time.Time, id, replacement shardapi.OrderID, isClaim bool) error {
+func (s *State) markReplacement(batch *writebuffer.Buffer, now time.Time, id, replacement shardapi.OrderID, isClaim bool) error {
 	if s.metadata.Layout != nil {
 		return s.putIndexRecord(batch, now, s.indexes.Load().replacements, hashOrderID(id), &replacement)
 	}
@@ -56,21 +56,16 @@ func (s *state) markReplacement(batch *writebuffer.Buffer, now time.Time, id, re
 	return s.putRecord(batch, makeReplacementKey(id), &replacement)
 }
 
-func (s *state) claimReplacement(batch *writebuffer.Buffer, now time.Time, claim *shardapi.ReplacementClaim) error {
-	if current, err := s.findReplacement(batch, claim.Replaced, false); err != nil || current != claim.Previous {
+func (s *State) claimReplacement(batch *writebuffer.Buffer, now time.Time, claim *shardapi.ReplacementClaim) error {
+	if current, err := s.FindReplacement(batch, claim.Replaced, false); err != nil || current != claim.Previous {
 		return err
 	}
 	return s.markReplacement(batch, now, claim.Replaced, claim.Replacement, true)
 }
 
-func (s *state) cancelReplacement(batch *writebuffer.Buffer, _ time.Time, request *shardapi.OrderRequest) error {
+func (s *State) cancelReplacement(batch *writebuffer.Buffer, _ time.Time, request *shardapi.OrderRequest) error {
 	if stored, err := s.orders.get(batch, request.ID); err != nil || stored != nil {
 		return err
 	}
 	return s.putRecord(batch, makeCancellationKey(request.ID), &request.ID)
-}
-
-func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
-	replacement, err := s.state.findReplacement(s.replica.BufferedState(), claim.Replaced, false)
-	return &shardapi.ReplacementReply{ID: replacement}, err
 }

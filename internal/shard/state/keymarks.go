@@ -1,10 +1,9 @@
-package shard
+package state
 
 import (
 	"cmp"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
@@ -12,16 +11,7 @@ import (
 // keyPageSize bounds the time for which the marks of one page occupy the loop.
 const keyPageSize = 2048
 
-func (s *Shard) registerKeyMarkHandlers(mux *rpc.Mux) {
-	registerHandler(s, mux, shardapi.ListKeys, synchronizeAccountRead[shardapi.KeyCursor](s), respondOffLoop(s, listKeys))
-	registerHandler(s, mux, shardapi.GetKeyMark, synchronizeAccountRead[shardapi.KeyMarkRequest](s), respondOffLoop(s, getKeyMark))
-	registerHandler(s, mux, shardapi.MarkKeys, synchronizeAccountWrite[*shardapi.MarkKeysRequest](s, commandMarkKeys),
-		respondWith(func(request *shardapi.MarkKeysRequest) (*shardapi.KeyCursor, error) {
-			return getKeyCursor(s.replica.BufferedState(), request.Source)
-		}))
-}
-
-func listKeys(reader writebuffer.Reader, start *shardapi.KeyCursor) (*shardapi.KeyPage, error) {
+func ListKeys(reader writebuffer.Reader, start *shardapi.KeyCursor) (*shardapi.KeyPage, error) {
 	page := &shardapi.KeyPage{Start: *start, End: shardapi.KeyCursor{IsComplete: true}}
 	err := reader.Scan(makeClaimKey(start.Next), []byte{tableKeyClaims + 1}, func(key, _ []byte) (bool, error) {
 		if len(page.Thumbprints) == keyPageSize {
@@ -34,14 +24,14 @@ func listKeys(reader writebuffer.Reader, start *shardapi.KeyCursor) (*shardapi.K
 	return page, err
 }
 
-func getKeyCursor(reader writebuffer.Reader, source uint16) (*shardapi.KeyCursor, error) {
+func GetKeyCursor(reader writebuffer.Reader, source uint16) (*shardapi.KeyCursor, error) {
 	cursor, err := getRecord[shardapi.KeyCursor](reader, makeNumberKey(tableKeyCursors, uint32(source)))
 	return cmp.Or(cursor, new(shardapi.KeyCursor)), err
 }
 
-// getKeyMark reads the cursor first, so that the mark is at least as new.
-func getKeyMark(reader writebuffer.Reader, request *shardapi.KeyMarkRequest) (*shardapi.KeyMarkReply, error) {
-	cursor, err := getKeyCursor(reader, request.Source)
+// GetKeyMark reads the cursor first, so that the mark is at least as new.
+func GetKeyMark(reader writebuffer.Reader, request *shardapi.KeyMarkRequest) (*shardapi.KeyMarkReply, error) {
+	cursor, err := GetKeyCursor(reader, request.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +39,7 @@ func getKeyMark(reader writebuffer.Reader, request *shardapi.KeyMarkRequest) (*s
 	return &shardapi.KeyMarkReply{IsMarked: mark != nil, Cursor: *cursor}, err
 }
 
-func (s *state) markKeys(batch *writebuffer.Buffer, _ time.Time, request *shardapi.MarkKeysRequest) error {
+func (s *State) markKeys(batch *writebuffer.Buffer, _ time.Time, request *shardapi.MarkKeysRequest) error {
 	page := &request.Page
 	for _, thumbprint := range page.Thumbprints {
 		batch.Set(makeMarkKey(thumbprint), nil)
@@ -57,7 +47,7 @@ func (s *state) markKeys(batch *writebuffer.Buffer, _ time.Time, request *sharda
 	if page.Start == page.End {
 		return nil
 	}
-	cursor, err := getKeyCursor(batch, request.Source)
+	cursor, err := GetKeyCursor(batch, request.Source)
 	if err != nil || *cursor != page.Start {
 		return err
 	}

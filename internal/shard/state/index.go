@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"bytes"
@@ -15,12 +15,12 @@ import (
 )
 
 // Replicas stop for an upgrade at different positions of the log, so a command of format versions 1 and 2 must write the same keys
-// as it did. The first time command of this version therefore sets metadata.Layout. Before it, commands write to the bloomIndex,
+// as it did. The first time command of this version therefore sets Metadata.Layout. Before it, commands write to the bloomIndex,
 // and mark a replacement in the replaced order. After it, they write to the indexes, and a lookup that those cannot answer
 // continues with the earlier data, until that has expired. Nothing is converted, so the upgrade is one command at any size.
 
 // controlRetention outlasts every use of a record of kindControl.
-const controlRetention = shardapi.ValidationLifetime + maxTimeHold + maxTimestampLead
+const controlRetention = shardapi.ValidationLifetime + MaxTimeHold + MaxTimestampLead
 
 // indexes is replaced by each load.
 type indexes struct {
@@ -28,11 +28,11 @@ type indexes struct {
 	nameSets     *hashindex.Index // kindNameSet and kindAccountNameSet -> indexRecord
 	replacements *hashindex.Index // hashOrderID -> the ID of the order, on any shard, that renews that one
 	earlier      *bloomIndex
-	// layout is metadata.Layout, for reads off the loop.
-	layout *layout
+	// layout is Metadata.Layout, for reads off the loop.
+	layout *Layout
 }
 
-func (s *state) loadIndexes(reader writebuffer.Reader) error {
+func (s *State) loadIndexes(reader writebuffer.Reader) error {
 	loaded := &indexes{earlier: new(bloomIndex), layout: s.metadata.Layout}
 	var errs [4]error
 	loaded.controls, errs[0] = hashindex.Load(reader, hashindex.Tables{Records: tableControls, Summaries: tableControlSummaries})
@@ -46,12 +46,12 @@ func (s *state) loadIndexes(reader writebuffer.Reader) error {
 	return nil
 }
 
-// describeLayout returns the argument of startLayout for a command at now, or nil if the state has a layout.
-func (s *state) describeLayout(reader writebuffer.Reader, now time.Time) (*layout, error) {
+// DescribeLayout returns the argument of startLayout for a command at now, or nil if the state has a layout.
+func (s *State) DescribeLayout(reader writebuffer.Reader, now time.Time) (*Layout, error) {
 	if s.metadata.Layout != nil {
 		return nil, nil
 	}
-	described := &layout{Time: max(now.Unix(), s.metadata.Time)}
+	described := &Layout{Time: max(now.Unix(), s.metadata.Time)}
 	for _, table := range []byte{tableOrders, tableReplacements} {
 		bound, err := reader.FindKeyBound(table)
 		if err != nil {
@@ -65,7 +65,7 @@ func (s *state) describeLayout(reader writebuffer.Reader, now time.Time) (*layou
 }
 
 // startLayout has no effect if the state has a layout, or started is nil. The caller stores the metadata.
-func (s *state) startLayout(started *layout) {
+func (s *State) startLayout(started *Layout) {
 	if s.metadata.Layout == nil && started != nil {
 		next := *s.indexes.Load()
 		s.metadata.Layout, next.layout = started, started
@@ -74,12 +74,12 @@ func (s *state) startLayout(started *layout) {
 }
 
 // getCloseTime returns a Unix time that no record of a command at now, nor the order that it names, is later than.
-func (s *state) getCloseTime(now time.Time) int64 {
-	return max(now.Unix(), s.metadata.Time, s.metadata.ExpiryClock) + int64(maxTimestampLead.Seconds())
+func (s *State) getCloseTime(now time.Time) int64 {
+	return max(now.Unix(), s.metadata.Time, s.metadata.ExpiryClock) + int64(MaxTimestampLead.Seconds())
 }
 
 // putIndexRecord makes record the latest one for hash.
-func (s *state) putIndexRecord(batch *writebuffer.Buffer, now time.Time, index *hashindex.Index, hash hashindex.Hash, record msgp.Marshaler) (err error) {
+func (s *State) putIndexRecord(batch *writebuffer.Buffer, now time.Time, index *hashindex.Index, hash hashindex.Hash, record msgp.Marshaler) (err error) {
 	if s.metadata.Layout == nil {
 		return s.putBloomRecord(batch, now.Unix(), hash, record)
 	}
@@ -99,7 +99,7 @@ func findIndexRecord[T any, P rpc.Message[T]](reader writebuffer.Reader, index *
 
 // findControl returns the latest record for a hash of kindControl, or nil. It may omit one that is older than controlRetention
 // at now. It may run off the loop.
-func (s *state) findControl(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
+func (s *State) findControl(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
 	x := s.indexes.Load()
 	record, err := findIndexRecord[indexRecord](reader, x.controls, hash)
 	if record != nil || err != nil || x.layout != nil && now.Sub(time.Unix(x.layout.Time, 0)) > controlRetention {
@@ -108,14 +108,14 @@ func (s *state) findControl(reader writebuffer.Reader, hash hashindex.Hash, now 
 	return x.earlier.findRecord(reader, hash)
 }
 
-// findNameSet returns the record for a hash of kindNameSet or kindAccountNameSet if it is at most maxRecordAge old, or nil.
+// findNameSet returns the record for a hash of kindNameSet or kindAccountNameSet if it is at most MaxRecordAge old, or nil.
 // It may run off the loop.
-func (s *state) findNameSet(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
+func (s *State) findNameSet(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
 	record, err := findIndexRecord[indexRecord](reader, s.indexes.Load().nameSets, hash)
 	if record == nil && err == nil {
 		record, err = s.indexes.Load().earlier.findRecord(reader, hash)
 	}
-	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
+	if record == nil || now.Sub(time.Unix(record.Time, 0)) > MaxRecordAge {
 		return nil, err
 	}
 	return record, err
@@ -127,7 +127,7 @@ func hashOrderID(id shardapi.OrderID) hashindex.Hash {
 }
 
 // expireIndexes also closes their generations, which on a quiet shard would never be full, and so never expire.
-func (s *state) expireIndexes(batch *writebuffer.Buffer, now time.Time, findCutoff func(time.Duration) int64) {
+func (s *State) expireIndexes(batch *writebuffer.Buffer, now time.Time, findCutoff func(time.Duration) int64) {
 	expire := func(index *hashindex.Index, retention time.Duration) {
 		index.DeleteBefore(batch, findCutoff(retention))
 		index.CloseGeneration(batch, s.getCloseTime(now))

@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"bytes"
@@ -10,8 +10,8 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-// maxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
-const maxCachedIdentifiers = 1 << 16
+// MaxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
+const MaxCachedIdentifiers = 1 << 16
 
 // storedOrder is the decoded form of all the keys of one order.
 type storedOrder struct {
@@ -60,7 +60,7 @@ func (c *orderCache) evictBelow(first shardapi.OrderID) {
 
 func (c *orderCache) insert(stored *storedOrder) {
 	c.identifierCount += len(stored.validations)
-	for c.identifierCount > maxCachedIdentifiers {
+	for c.identifierCount > MaxCachedIdentifiers {
 		oldest := c.queue[0]
 		c.queue = c.queue[1:]
 		c.identifierCount -= len(c.orders[oldest].validations)
@@ -78,46 +78,68 @@ func (c *orderCache) covers(id shardapi.OrderID) bool {
 	return c.orders[id] != nil || bytes.Compare(id[:], c.highestUncached[:]) > 0
 }
 
-// coversWithSources is covers for id and for the orders whose authorizations it reuses.
-func (c *orderCache) coversWithSources(id shardapi.OrderID) bool {
-	if stored := c.orders[id]; stored != nil {
-		return len(c.listUncachedSources(&stored.order)) == 0
+// IsCached reports whether the order id, or that it does not exist, is known without a database read.
+func (s *State) IsCached(id shardapi.OrderID) bool { return s.orders.covers(id) }
+
+// ListUncached returns id if it is not cached, and otherwise the ListUncachedSources of that order.
+func (s *State) ListUncached(id shardapi.OrderID) []shardapi.OrderID {
+	if stored := s.orders.orders[id]; stored != nil {
+		return s.ListUncachedSources(&stored.order)
 	}
-	return c.covers(id)
+	if s.IsCached(id) {
+		return nil
+	}
+	return []shardapi.OrderID{id}
 }
 
-// listUncachedSources returns the orders whose authorizations order reuses, and for which get needs a database read.
-func (c *orderCache) listUncachedSources(order *shardapi.Order) (ids []shardapi.OrderID) {
+// ListUncachedSources returns the uncached orders whose authorizations order reuses.
+func (s *State) ListUncachedSources(order *shardapi.Order) (ids []shardapi.OrderID) {
 	for _, reused := range order.Reused {
-		if reused != (shardapi.AuthorizationID{}) && !c.covers(reused.Order) && !slices.Contains(ids, reused.Order) {
+		if reused != (shardapi.AuthorizationID{}) && !s.IsCached(reused.Order) && !slices.Contains(ids, reused.Order) {
 			ids = append(ids, reused.Order)
 		}
 	}
 	return ids
 }
 
-// orderLoad is a read of an uncached order off the loop.
-type orderLoad struct {
-	id     shardapi.OrderID
-	number uint64
-	stored *storedOrder // the result
+// OrderLoad is a read of uncached orders off the loop.
+type OrderLoad struct {
+	ids     []shardapi.OrderID
+	numbers []uint64       // from orderCache.loadNumbers
+	results []*storedOrder // nil for an order that is missing or not read
 }
 
-func (c *orderCache) startLoad(id shardapi.OrderID) orderLoad {
-	if c.loadNumbers[id] == 0 {
-		c.loadCount++
-		c.loadNumbers[id] = c.loadCount
+// StartLoad begins a read of the uncached orders with ids. FinishLoad must follow.
+func (s *State) StartLoad(ids []shardapi.OrderID) *OrderLoad {
+	c, load := &s.orders, &OrderLoad{ids: ids, results: make([]*storedOrder, len(ids))}
+	for _, id := range ids {
+		if c.loadNumbers[id] == 0 {
+			c.loadCount++
+			c.loadNumbers[id] = c.loadCount
+		}
+		load.numbers = append(load.numbers, c.loadNumbers[id])
 	}
-	return orderLoad{id: id, number: c.loadNumbers[id]}
+	return load
 }
 
-// finishLoad adds the result of load, unless that may be outdated.
-func (c *orderCache) finishLoad(load orderLoad) {
-	if c.loadNumbers[load.id] != load.number {
-		return
+// Read may run off the loop.
+func (l *OrderLoad) Read(reader writebuffer.Reader) (err error) {
+	for i := 0; i < len(l.ids) && err == nil; i++ {
+		l.results[i], err = readOrder(reader, l.ids[i])
 	}
-	if delete(c.loadNumbers, load.id); load.stored != nil {
-		c.insert(load.stored)
+	return err
+}
+
+// FinishLoad caches the results of load, except those that may be outdated.
+func (s *State) FinishLoad(load *OrderLoad) {
+	for i, id := range load.ids {
+		if s.orders.loadNumbers[id] != load.numbers[i] {
+			continue
+		}
+		delete(s.orders.loadNumbers, id)
+		if load.results[i] != nil {
+			s.orders.insert(load.results[i])
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"bytes"
@@ -10,8 +10,17 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
+// GetOrder returns the order id, which the caller must not modify, or nil, and the stage of its finalization.
+func (s *State) GetOrder(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.Order, shardapi.FinalizationStage, error) {
+	stored, err := s.orders.get(reader, id)
+	if stored == nil {
+		return nil, shardapi.FinalizationNone, err
+	}
+	return &stored.order, stored.finalization.Stage, nil
+}
+
 // getAuthorization returns the order that created the authorization id, or nil.
-func (s *state) getAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*storedOrder, error) {
+func (s *State) getAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*storedOrder, error) {
 	stored, err := s.orders.get(reader, id.Order)
 	if stored == nil || int(id.Index) >= len(stored.validations) || stored.order.AuthorizationID(int(id.Index)) != id {
 		return nil, err
@@ -20,7 +29,7 @@ func (s *state) getAuthorization(reader writebuffer.Reader, id shardapi.Authoriz
 }
 
 // getValidation returns the validation, own or reused, of the identifier at index.
-func (s *state) getValidation(reader writebuffer.Reader, stored *storedOrder, index int) (*validationRecord, error) {
+func (s *State) getValidation(reader writebuffer.Reader, stored *storedOrder, index int) (*validationRecord, error) {
 	id := stored.order.AuthorizationID(index)
 	if id.Order == stored.order.ID {
 		return &stored.validations[index], nil
@@ -32,8 +41,8 @@ func (s *state) getValidation(reader writebuffer.Reader, stored *storedOrder, in
 	return &source.validations[id.Index], nil
 }
 
-// getOrderState returns the state of the order id, or nil.
-func (s *state) getOrderState(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.OrderState, error) {
+// GetOrderState returns the state of the order id, or nil.
+func (s *State) GetOrderState(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.OrderState, error) {
 	stored, err := s.orders.get(reader, id)
 	if stored == nil {
 		return nil, err
@@ -42,7 +51,7 @@ func (s *state) getOrderState(reader writebuffer.Reader, id shardapi.OrderID) (*
 		Order:        stored.order,
 		Validations:  make([]shardapi.Validation, len(stored.validations)),
 		Finalization: stored.finalization,
-		Time:         s.getOrderTime(&stored.order, s.getTime()).Unix(),
+		Time:         s.GetOrderTime(&stored.order, s.GetTime()).Unix(),
 	}
 	for i := range result.Validations {
 		record, err := s.getValidation(reader, stored, i)
@@ -53,14 +62,14 @@ func (s *state) getOrderState(reader writebuffer.Reader, id shardapi.OrderID) (*
 	}
 	if stored.finalization.Stage == shardapi.FinalizationSequenced {
 		// An order expires by the frontend's time in its ID, which may be later than the shard's time in its span.
-		if result.Serial, err = s.findSerial(reader, stored.finalization.Position); errors.Is(err, errSpanDeleted) {
+		if result.Serial, err = s.FindSerial(reader, stored.finalization.Position); errors.Is(err, ErrSpanDeleted) {
 			return nil, nil
 		}
 	}
 	return result, err
 }
 
-func (s *state) createOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.CreateOrderRequest) error {
+func (s *State) createOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.CreateOrderRequest) error {
 	order := &request.Order
 	if existing, err := s.orders.get(batch, order.ID); err != nil || existing != nil {
 		return err
@@ -91,14 +100,14 @@ func (s *state) createOrder(batch *writebuffer.Buffer, now time.Time, request *s
 		return err
 	}
 	s.indexOrder(batch, order, outcomeOpen)
-	if s.onOrderCreated != nil {
-		s.onOrderCreated(order)
+	if s.observer.OnOrderCreated != nil {
+		s.observer.OnOrderCreated(order)
 	}
 	return s.recordDiversion(batch, now, order.WorkingShards)
 }
 
 // recordFirstOrder sets the times in the metadata that order is the first to define.
-func (s *state) recordFirstOrder(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order) error {
+func (s *State) recordFirstOrder(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order) error {
 	isFirst, isFirstByName := s.metadata.ExpiryClock == 0, order.IsPlacedByName && s.metadata.NamePlacementTime == 0
 	if !isFirst && !isFirstByName {
 		return nil
@@ -115,7 +124,7 @@ func (s *state) recordFirstOrder(batch *writebuffer.Buffer, now time.Time, order
 	return s.putMetadata(batch)
 }
 
-func (s *state) recordValidation(batch *writebuffer.Buffer, now time.Time, request *shardapi.ValidationRequest) error {
+func (s *State) recordValidation(batch *writebuffer.Buffer, now time.Time, request *shardapi.ValidationRequest) error {
 	if request.Validation.Stage == shardapi.ValidationSucceeded {
 		s.counters.ReleaseHold(batch, request.ID.GetEventID())
 	}
@@ -151,9 +160,9 @@ func (s *state) recordValidation(batch *writebuffer.Buffer, now time.Time, reque
 	return nil
 }
 
-func (s *state) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.FinalizeRequest) error {
+func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.FinalizeRequest) error {
 	issuance := &request.Issuance
-	current, err := s.getOrderState(batch, issuance.Order)
+	current, err := s.GetOrderState(batch, issuance.Order)
 	if current == nil {
 		return err
 	}
@@ -186,7 +195,7 @@ func (s *state) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 	return s.setFinalization(batch, issuance.Order, next)
 }
 
-func (s *state) setFinalization(batch *writebuffer.Buffer, id shardapi.OrderID, next shardapi.Finalization) error {
+func (s *State) setFinalization(batch *writebuffer.Buffer, id shardapi.OrderID, next shardapi.Finalization) error {
 	stored, err := s.orders.get(batch, id)
 	if stored == nil {
 		return err
@@ -196,9 +205,9 @@ func (s *state) setFinalization(batch *writebuffer.Buffer, id shardapi.OrderID, 
 	return s.putRecord(batch, makeOrderKey(id, partFinalization), &stored.finalization)
 }
 
-// readValidOrder returns the order with id and its issuance record if it is valid, and otherwise nil.
+// ReadValidOrder returns the order with id and its issuance record if it is valid, and otherwise nil.
 // It uses no cache, and leaves out the validations.
-func readValidOrder(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.OrderReply, error) {
+func ReadValidOrder(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.OrderReply, error) {
 	finalization, err := getRecord[shardapi.Finalization](reader, makeOrderKey(id, partFinalization))
 	if finalization == nil || finalization.Stage != shardapi.FinalizationSequenced {
 		return nil, err
@@ -213,10 +222,23 @@ func readValidOrder(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.O
 	if stored == nil || stored.finalization.Stage != shardapi.FinalizationSequenced {
 		return nil, err
 	}
-	issuance, err := getIssuance(reader, position)
+	issuance, err := GetIssuance(reader, position)
 	if issuance == nil {
 		return nil, err
 	}
-	state := &shardapi.OrderState{Order: stored.order, Finalization: stored.finalization, Serial: certified.getSerial(position.Sequence)}
+	state := &shardapi.OrderState{Order: stored.order, Finalization: stored.finalization, Serial: certified.GetSerial(position.Sequence)}
 	return &shardapi.OrderReply{State: state, Issuance: issuance}, nil
+}
+
+func (s *State) DescribeAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
+	stored, err := s.getAuthorization(reader, id)
+	if stored == nil {
+		return &shardapi.AuthorizationReply{}, err
+	}
+	return &shardapi.AuthorizationReply{
+		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed, SkipsValidationLimit: stored.order.SkipsValidationLimit},
+		Identifier: stored.order.Identifiers[id.Index],
+		Validation: stored.validations[id.Index].Validation,
+		Time:       s.GetOrderTime(&stored.order, s.GetTime()).Unix(),
+	}, nil
 }

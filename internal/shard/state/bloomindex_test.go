@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"crypto/sha256"
@@ -16,9 +16,9 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer/buffertest"
 )
 
-func loadTestState(t *testing.T, db *writebuffer.Buffer) *state {
-	s := new(state)
-	testutil.RequireNoError(t, s.load(db))
+func loadTestState(t *testing.T, db *writebuffer.Buffer) *State {
+	s := new(State)
+	testutil.RequireNoError(t, s.Load(db))
 	return s
 }
 
@@ -28,7 +28,7 @@ func hashNumber(number int) hashindex.Hash {
 }
 
 // checkIndexTime takes 0 as the time of a missing record.
-func checkIndexTime(t *testing.T, s *state, db *writebuffer.Buffer, number int, expected int64) {
+func checkIndexTime(t *testing.T, s *State, db *writebuffer.Buffer, number int, expected int64) {
 	t.Helper()
 	record, err := s.indexes.Load().earlier.findRecord(db, hashNumber(number))
 	if err != nil || (record == nil) != (expected == 0) || record != nil && record.Time != expected {
@@ -47,7 +47,7 @@ func TestBloomIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T
 	if count := len(*restarted.indexes.Load().earlier.generations.Load()); count != 2 || restarted.indexes.Load().earlier.setBitCount != s.indexes.Load().earlier.setBitCount {
 		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.indexes.Load().earlier.setBitCount, s.indexes.Load().earlier.setBitCount)
 	}
-	for _, replica := range []*state{s, restarted} {
+	for _, replica := range []*State{s, restarted} {
 		for number := range replacedCount {
 			checkIndexTime(t, replica, db, number, 2)
 			checkIndexTime(t, replica, db, replacedCount+number*(recordCount/replacedCount-1), 1)
@@ -68,7 +68,7 @@ func TestBloomIndexOfQuietShardExpires(t *testing.T) {
 		for range duration / expiryStep {
 			now = now.Add(expiryStep)
 			apply(func(batch *writebuffer.Buffer) error {
-				return errors.Join(s.setTime(batch, now, 0), s.expireRecords(batch, now, &expireCommand{RunningTime: s.ages.Now() + expiryStep}))
+				return errors.Join(s.setTime(batch, now, 0), s.expireRecords(batch, now, &ExpireCommand{RunningTime: s.ages.Now() + expiryStep}))
 			})
 		}
 	}

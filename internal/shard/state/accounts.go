@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"time"
@@ -7,12 +7,12 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-func getAccount(reader writebuffer.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
+func GetAccount(reader writebuffer.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
 	return getRecord[shardapi.Account](reader, makeAccountKey(id))
 }
 
-// getKeyClaim returns the zero claim for an unclaimed key.
-func getKeyClaim(reader writebuffer.Reader, thumbprint shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
+// GetKeyClaim returns the zero claim for an unclaimed key.
+func GetKeyClaim(reader writebuffer.Reader, thumbprint shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
 	claim, err := getRecord[shardapi.KeyClaim](reader, makeClaimKey(thumbprint))
 	if claim == nil {
 		claim = new(shardapi.KeyClaim)
@@ -20,13 +20,13 @@ func getKeyClaim(reader writebuffer.Reader, thumbprint shardapi.Thumbprint) (*sh
 	return claim, err
 }
 
-func (s *state) claimKey(batch *writebuffer.Buffer, _ time.Time, request *shardapi.ClaimRequest) error {
-	current, err := getKeyClaim(batch, request.Thumbprint)
+func (s *State) claimKey(batch *writebuffer.Buffer, _ time.Time, request *shardapi.ClaimRequest) error {
+	current, err := GetKeyClaim(batch, request.Thumbprint)
 	if err != nil || *current != request.Previous {
 		return err
 	}
 	if account := request.NewAccount; account != nil {
-		if existing, err := getAccount(batch, account.ID); err != nil || existing != nil {
+		if existing, err := GetAccount(batch, account.ID); err != nil || existing != nil {
 			return err
 		}
 		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
@@ -40,13 +40,14 @@ func (s *state) claimKey(batch *writebuffer.Buffer, _ time.Time, request *sharda
 	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
 }
 
-func (s *state) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *shardapi.Account) error {
-	current, err := getAccount(batch, account.ID)
+func (s *State) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *shardapi.Account) error {
+	current, err := GetAccount(batch, account.ID)
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
-	if account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint {
-		s.onAccountRestricted(account.ID)
+	isRestricted := account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint
+	if isRestricted && s.observer.OnAccountRestricted != nil {
+		s.observer.OnAccountRestricted(account.ID)
 	}
 	account.Version++
 	return s.putRecord(batch, makeAccountKey(account.ID), account)

@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ const (
 	// Compaction then no longer rewrites the earlier ones, and a listing needs one more seek.
 	partitionSize = 1 << 18
 	// An order is listed until maxListedAge. Neither it nor its span is deleted before then, so its outcome needs no check.
-	maxListedAge = shardapi.OrderRetention - maxTimeHold - maxTimestampLead
+	maxListedAge = shardapi.OrderRetention - MaxTimeHold - MaxTimestampLead
 )
 
 // orderOutcome is the value of a key in tableAccountOrders, from which a listing knows most statuses without reading the
@@ -76,8 +76,8 @@ func (l *partitionList) deleteBefore(batch *writebuffer.Buffer, day uint32) {
 }
 
 // indexOrder adds order to the list of its account.
-func (s *state) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, outcome orderOutcome) {
-	finalizedCount, _ := s.countEntries()
+func (s *State) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, outcome orderOutcome) {
+	finalizedCount, _ := s.CountEntries()
 	current := partition{toDay(order.ID.CreatedAt()), uint32(finalizedCount / partitionSize)}
 	s.partitions.add(current)
 	var value []byte
@@ -88,7 +88,7 @@ func (s *state) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, out
 }
 
 // indexOutcome follows a change of stored.finalization.
-func (s *state) indexOutcome(batch *writebuffer.Buffer, stored *storedOrder) {
+func (s *State) indexOutcome(batch *writebuffer.Buffer, stored *storedOrder) {
 	switch stage := stored.finalization.Stage; {
 	case s.metadata.Layout == nil:
 	case stage == shardapi.FinalizationSequenced:
@@ -134,12 +134,12 @@ func findListedOrders(reader writebuffer.Reader, partitions []partition, account
 	return page, nil
 }
 
-func (s *state) listOrders(reader writebuffer.Reader, partitions []partition, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-	after := shardapi.FirstOrderID(s.shard, s.getTime().Add(-maxListedAge))
+func (s *State) ListOrders(reader writebuffer.Reader, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
+	after := shardapi.FirstOrderID(s.shard, s.GetTime().Add(-maxListedAge))
 	if bytes.Compare(request.After[:], after[:]) > 0 {
 		after = request.After
 	}
-	page, err := findListedOrders(reader, partitions, request.Account, after)
+	page, err := findListedOrders(reader, s.partitions.getAll(), request.Account, after)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (s *state) listOrders(reader writebuffer.Reader, partitions []partition, re
 	for _, listed := range page {
 		isListed := listed.outcome == outcomeSequenced
 		if listed.outcome == outcomeOpen {
-			current, err := s.getOrderState(reader, listed.id)
+			current, err := s.GetOrderState(reader, listed.id)
 			if err != nil {
 				return nil, err
 			}

@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"errors"
@@ -9,52 +9,27 @@ import (
 )
 
 const (
-	// expiryInterval is the monotonic time between two expiry commands of a replica.
-	expiryInterval = time.Hour
-	// wallClockExpiryStep is the most by which the command of an earlier release advances the ExpiryClock.
-	wallClockExpiryStep = 2 * time.Hour
+	// ExpiryInterval is the monotonic time between two expiry commands of a replica.
+	ExpiryInterval = time.Hour
+	// WallClockExpiryStep is the most by which the command of an earlier release advances the ExpiryClock.
+	WallClockExpiryStep = 2 * time.Hour
 )
 
-// proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
-func (s *Shard) proposeExpiry() {
-	s.loop.After(expiryInterval, s.proposeExpiry)
-	if s.leader == nil || s.loop.CheckClock() != nil {
-		return
-	}
-	command := &expireCommand{int64(s.config.IssuanceRetention.Seconds()), s.stopwatch.Read(s.loop.Monotonic())}
-	s.proposeTimed(commandExpire, command, func(err error) {
-		if err != nil {
-			s.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
-		}
-	}, func(*leader) (shardapi.OrderID, error) { return shardapi.OrderID{}, nil })
-}
-
 // putAges stores s.ages, whose positions are the Unix times that records carry.
-func (s *state) putAges(batch *writebuffer.Buffer) { batch.Set([]byte{tableAges}, s.ages.Marshal()) }
+func (s *State) putAges(batch *writebuffer.Buffer) { batch.Set([]byte{tableAges}, s.ages.Marshal()) }
 
 // getOpenTime returns the earliest Unix time that a new record can carry in the current era.
-func (s *state) getOpenTime() uint64 {
-	return uint64(max(s.getTime().Add(-maxTimeHold-maxTimestampAge).Unix(), 0))
-}
-
-// setTime applies a time command. A new era gives new records times that old ones have had, so those lose their age.
-func (s *state) setTime(batch *writebuffer.Buffer, now time.Time, era uint32) error {
-	isSetBack := now.Unix() < s.metadata.Time
-	s.metadata.Time, s.metadata.Era = now.Unix(), era
-	if isSetBack {
-		s.ages.Rewind(s.getOpenTime())
-		s.putAges(batch)
-	}
-	return s.putMetadata(batch)
+func (s *State) getOpenTime() uint64 {
+	return uint64(max(s.GetTime().Add(-MaxTimeHold-MaxTimestampAge).Unix(), 0))
 }
 
 // expireRecords deletes the records that have passed their retention period on both clocks.
-func (s *state) expireRecords(batch *writebuffer.Buffer, now time.Time, command *expireCommand) error {
+func (s *State) expireRecords(batch *writebuffer.Buffer, now time.Time, command *ExpireCommand) error {
 	if s.metadata.ExpiryClock == 0 || command.RunningTime == 0 && now.Unix() <= s.metadata.ExpiryClock {
 		return nil
 	}
 	previousDay := toDay(time.Unix(s.metadata.ExpiryClock, 0))
-	step := wallClockExpiryStep
+	step := WallClockExpiryStep
 	findCutoff := func(period time.Duration) int64 { return s.metadata.ExpiryClock - int64(period.Seconds()) }
 	if command.RunningTime != 0 {
 		step = command.RunningTime - s.ages.Now()
@@ -95,7 +70,7 @@ func (s *state) expireRecords(batch *writebuffer.Buffer, now time.Time, command 
 // expireIssuances deletes the issuance records of epoch that were certified before cutoff.
 func expireIssuances(batch *writebuffer.Buffer, epoch uint16, cutoff int64) error {
 	var end uint64
-	err := scanSpans(batch, epoch, 0, func(oldest span) bool {
+	err := scanSpans(batch, epoch, 0, func(oldest Span) bool {
 		if oldest.Time < cutoff {
 			end = oldest.FirstSequence + oldest.Count
 		}

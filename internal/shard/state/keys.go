@@ -1,4 +1,4 @@
-package shard
+package state
 
 import (
 	"bytes"
@@ -37,7 +37,7 @@ const (
 	tableNameSets, tableNameSetSummaries = 'N', 'O'
 	tableMarks, tableMarkSummaries       = 'R', 'S'
 
-	// Only the commands before metadata.Layout write these.
+	// Only the commands before Metadata.Layout write these.
 	tableIndex        = 'c' // generation, hash -> indexRecord
 	tableFilters      = 'f' // closed generation -> close time, Bloom filter
 	tableReplacements = 'r' // order ID -> a copy of partReplacement that outlasts the order
@@ -48,7 +48,7 @@ const (
 	partOrder        = 0 // -> Order
 	partValidation   = 1 // identifier index -> validationRecord
 	partFinalization = 2 // -> Finalization
-	partReplacement  = 3 // -> the ID of the order that renews this one, before metadata.Layout
+	partReplacement  = 3 // -> the ID of the order that renews this one, before Metadata.Layout
 )
 
 const orderKeySize, maxKeySize = 1 + len(shardapi.OrderID{}) + 1, 64
@@ -125,7 +125,7 @@ func deleteTable(batch *writebuffer.Buffer, table byte) {
 }
 
 // putRecord adds a write of record to batch.
-func (s *state) putRecord(batch *writebuffer.Buffer, key []byte, record msgp.Marshaler) (err error) {
+func (s *State) putRecord(batch *writebuffer.Buffer, key []byte, record msgp.Marshaler) (err error) {
 	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err != nil {
 		return err
 	}

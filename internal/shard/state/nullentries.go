@@ -1,0 +1,44 @@
+package state
+
+import (
+	"errors"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
+)
+
+// GetUnmarkedEnd returns the end of the entries that an earlier release certified.
+func (s *Stream) GetUnmarkedEnd() uint64 { return s.Certified - s.MarkedCount }
+
+func (s *Stream) isUnverified(sequence uint64) bool {
+	return sequence < s.UnverifiedEnd || s.ComparedEnd <= sequence && sequence < s.GetUnmarkedEnd()
+}
+
+func (s *State) recordComparison(batch *writebuffer.Buffer, compared *Stream, result *Comparison) error {
+	compared.ComparedEnd = max(compared.ComparedEnd, result.End)
+	compared.UnverifiedEnd = max(compared.UnverifiedEnd, result.UnverifiedEnd)
+	return errors.Join(s.markNullEntries(batch, compared.Epoch, result.NullSequences), s.putMetadata(batch))
+}
+
+func (s *State) markNullEntries(batch *writebuffer.Buffer, epoch uint16, sequences []uint64) error {
+	for _, sequence := range sequences {
+		issuance, err := GetIssuance(batch, shardapi.Position{Epoch: epoch, Sequence: sequence})
+		if issuance != nil {
+			issuance.IsNull = true
+			err = s.putRecord(batch, makePositionKey(tableIssuances, epoch, sequence), issuance)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadIssuanceReply omits the record of a null entry.
+func (s *State) ReadIssuanceReply(reader writebuffer.Reader, position shardapi.Position) (*shardapi.IssuanceReply, error) {
+	issuance, err := GetIssuance(reader, position)
+	if issuance == nil || issuance.IsNull {
+		return &shardapi.IssuanceReply{}, err
+	}
+	return &shardapi.IssuanceReply{Issuance: issuance, IsUnverified: s.findStream(position.Epoch).isUnverified(position.Sequence)}, err
+}

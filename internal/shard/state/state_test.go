@@ -1,0 +1,66 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer/buffertest"
+	"heliotrope.example/mtca/mtc"
+)
+
+func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
+	serials := []mtc.Serial{mtc.NewSerial(1, 5), 0, 0, 0, mtc.NewSerial(1, 9), 0}
+	s := State{metadata: Metadata{Streams: []Stream{{Certified: uint64(len(serials))}}}}
+	batch := buffertest.Open(t, vfs.NewMem())
+	for index, serial := range serials {
+		sequence := uint64(index)
+		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableSpans, 0, sequence), &Span{FirstSequence: sequence, Count: 1, FirstSerial: serial}))
+		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
+	}
+	for _, index := range []int64{0, 4} {
+		if reply, err := s.FindIssuance(batch, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
+			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], reply, err, index)
+		}
+	}
+}
+
+// Each partition holds every third ID, so a page takes its IDs from all of them.
+func TestOrderListMergesPartitions(t *testing.T) {
+	batch, startTime := buffertest.Open(t, vfs.NewMem()), time.Unix(1_800_000_000, 0)
+	s := loadTestState(t, batch)
+	var expected []listedOrder
+	for i := range 4 * listPageSize {
+		s.metadata.Streams[0].Next = uint64(i % 3 * partitionSize)
+		order := shardapi.Order{ID: shardapi.NewOrderID(0, startTime.Add(time.Duration(i)*time.Minute))}
+		order.Account[11] = byte(i % 4) // The even values are the neighbors of testAccount.
+		outcome := orderOutcome(i / 6 % 3)
+		if i%2 == 1 {
+			order.Account = testAccount
+			expected = append(expected, listedOrder{order.ID, outcome})
+		}
+		s.indexOrder(batch, &order, outcomeOpen)
+		s.metadata.Streams[0].Next += uint64(i / 18 % 2 * partitionSize)
+		s.indexOrder(batch, &order, outcome)
+	}
+	for _, partitions := range [][]partition{s.partitions.getAll(), loadTestState(t, batch).partitions.getAll()} {
+		var after shardapi.OrderID
+		for _, page := range [][]listedOrder{expected[:listPageSize], expected[listPageSize:], nil} {
+			actual, err := findListedOrders(batch, partitions, testAccount, after)
+			if err != nil || !slices.Equal(actual, page) {
+				t.Fatalf("the page after %v has %d IDs and error %v, expected %d others", after, len(actual), err, len(page))
+			}
+			if len(actual) > 0 {
+				after = actual[len(actual)-1].id
+			}
+		}
+	}
+}
+
+const expiryStep = 2 * time.Hour
+
+var testAccount = shardapi.AccountID{11: 1}
