@@ -146,8 +146,12 @@ func TestOverloadScenarios(t *testing.T) {
 			}
 			// Without a refusal, the generator's own bound would have kept the overload from the server.
 			// The orders of a warm-up, which do not count, could hold that bound for the whole run.
-			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000", noWarmUpFlag).Load
-			refusedCount := report.Orders.Outcomes[load.OutcomeRefused] + report.Flood.Outcomes[load.OutcomeRefused]
+			maxInFlight, refusal := "4000", load.OutcomeRefused
+			if name == "overload-connections" { // It must fill the queue of handshakes.
+				maxInFlight, refusal = "12000", load.OutcomeConnection
+			}
+			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight", maxInFlight, noWarmUpFlag).Load
+			refusedCount := report.Orders.Outcomes[refusal] + report.Flood.Outcomes[refusal]
 			t.Logf("outcomes %v, of the flood %v; first errors: %q", report.Orders.Outcomes, report.Flood.Outcomes, report.Examples)
 			if refusedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
 				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", refusedCount, report.Traffic.MissingRetryAfter)

@@ -86,3 +86,33 @@ func TestBacklogMakesFewArrivalsLate(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstIsAbsorbedWithoutARefusalUnlessTheOverloadLasts(t *testing.T) {
+	orders := newOrderSource(ordersPerSecond/2, 1, 1, 1000)
+	orders.completesOrders = true
+	result := simulate(orders)
+	result.backlog += 3 * time.Second * testCPUCount
+	if result.runFor(20 * time.Second); orders.refusedCount > 0 {
+		t.Errorf("%d orders were refused after 3 s of other work, expected none", orders.refusedCount)
+	}
+	orders.costFactor = 3
+	result.runFor(30 * time.Second)
+	orders.longestWait = 0
+	if result.runFor(10 * time.Second); orders.longestWait > maxWait+4*targetDelay {
+		t.Errorf("at 1.5 times the capacity an order waited for %v, expected at most %v", orders.longestWait, maxWait)
+	}
+}
+
+func TestFloodStartsFewOrdersDuringAStallOfTheShard(t *testing.T) {
+	flood := newOrderSource(5*ordersPerSecond, 1, 1, 1)
+	result := simulate(flood)
+	flood.admittedCount, flood.costFactor = 0, 0.01 // The CPU is idle.
+	for begunCount, end := 0, result.now.Add(5*time.Second); result.now.Before(end); result.runFor(time.Millisecond) {
+		for ; begunCount < flood.admittedCount; begunCount++ {
+			result.gate.BeginOrder(Client{1, 1})
+		}
+	}
+	if flood.admittedCount > ordersPerSecond {
+		t.Errorf("the flood started %d orders during a stall of 5 s, expected at most the %d of a second", flood.admittedCount, ordersPerSecond)
+	}
+}

@@ -44,7 +44,7 @@ type frontendModel struct {
 	isRetrying      bool
 	// Calls wait for the end of an outage. During cpuShortage other work takes half of the CPU time.
 	shardOutage, sequencerOutage, cpuShortage interval
-	// measured selects the arrivals and deliveries that count.
+	// measured selects the arrivals that count.
 	measured interval
 
 	gate                *Gate
@@ -55,10 +55,9 @@ type frontendModel struct {
 	idleConnectionCount int
 	startedCount        uint64
 
-	deliveredCount int
-	// Without the flood: all orders, and those that finished within 10 s and 2 s.
-	orderCount, onTimeCount, undelayedCount int
-	longestRequest                          time.Duration
+	// Without the flood: all orders, and those that finished within 10 s.
+	orderCount, onTimeCount int
+	longestRequest          time.Duration
 }
 
 type modelJob struct {
@@ -74,10 +73,6 @@ type modelOrder struct {
 
 func (m *frontendModel) getOnTimeFraction() float64 {
 	return float64(m.onTimeCount) / float64(m.orderCount)
-}
-
-func (m *frontendModel) getDeliveredFraction() float64 {
-	return float64(m.deliveredCount) / float64(ordersPerSecond) / (m.measured.end - m.measured.start).Seconds()
 }
 
 // run raises the load over 5 s, and returns once every measured order has ended.
@@ -195,6 +190,9 @@ func (m *frontendModel) sendRequest(order *modelOrder, index int) {
 				m.handleRefusal(order, index, work)
 				return
 			}
+			if index == 0 {
+				m.gate.BeginOrder(order.client)
+			}
 			m.addJob(modelHandlerCost/2, func() {
 				m.addTimer(m.getReplyTime(index), func() { m.addJob(modelHandlerCost/2, func() { m.handleResponse(order, index) }) })
 			})
@@ -227,6 +225,9 @@ func (m *frontendModel) handleRefusal(order *modelOrder, index int, work *Work) 
 
 func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 	m.longestRequest, order.requestTime = max(m.longestRequest, m.elapsed-order.requestTime), m.elapsed
+	if index == 0 {
+		m.gate.EndOrder(order.client)
+	}
 	switch latency := m.elapsed - order.arrivalTime; {
 	case latency > modelOrderTimeout: // The client has closed its connection.
 	case index < modelRequestCount-1:
@@ -236,14 +237,8 @@ func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 		m.gate.ReportCompletion(order.client, orderCost)
 		m.gate.ReportCertification(orderCost)
 		m.idleConnectionCount++
-		if m.measured.contains(m.elapsed) {
-			m.deliveredCount++
-		}
 		if m.isMeasured(order) && latency <= 10*time.Second {
 			m.onTimeCount++
-		}
-		if m.isMeasured(order) && latency < 2*time.Second {
-			m.undelayedCount++
 		}
 	}
 }

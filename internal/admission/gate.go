@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,13 +31,17 @@ const (
 func (k Kind) usesBackend() bool { return k == Request || k == retry }
 
 const (
-	// The longest waits for admission.
-	maxWait, maxRetryWait, maxHandshakeWait = 2 * time.Second, 3 * time.Second, 10 * time.Second
-	// From lateHandshakeWait a connection's first request cannot be answered within 6 s, so newer connections go first.
-	lateHandshakeWait = 5500 * time.Millisecond
+	// The longest waits for admission. After maxHandshakeWait a connection's first request could not be answered within 6 s.
+	maxWait, maxRetryWait, maxHandshakeWait = 2 * time.Second, 3 * time.Second, 5 * time.Second
+	// From lateHandshakeWait the oldest handshakes will not all be served, so the newest go first.
+	lateHandshakeWait = 4 * time.Second
 	// A waiting request occupies an HTTP/1.1 connection, so its client opens another one, whose
 	// handshake costs as much as an order. The queue therefore holds under a second of work.
 	queueLengthPerCPU, maxQueueLength = 512, 4096
+	// Several stock clients exit at their first 503. Until the gate must refuse a request, the queue is therefore burstFactor times as
+	// long, and requests wait for up to maxBurstWait, which absorbs a failover or the end of an outage. From then until overloadTime
+	// after the last refusal, such a wait would only make every order late.
+	burstFactor, maxBurstWait, overloadTime = 4, 4 * time.Second, 5 * time.Second
 	// maxConnectionQueueLength exceeds the connections that arrive during a leader election.
 	maxConnectionQueueLength = 32768
 	// Work other than orders and their steps counts this many times against its client's turns.
@@ -70,8 +75,11 @@ type Work struct {
 	Payload []byte
 	// IsRepeated is set by Submit if it has recognized a retry.
 	IsRepeated bool
+	share      Client        // see Gate.selectShare
 	isDeferred bool          // see Gate.shouldDeferOrder
 	attempt    *firstAttempt // in the gate's retryTable, or nil
+	// Connection is that of a Handshake or a Request, or nil.
+	Connection *Connection
 	// Step is set in a Priority request that continues a recent order.
 	Step Step
 }
@@ -93,11 +101,15 @@ type Gate struct {
 	cpuCount, queueLength int64
 	wake                  chan struct{} // signals that Tick is due in tickInterval
 
+	// startingOrders counts the calls of BeginOrder without an EndOrder, by the hash of a client.
+	startingOrders [counterCount]atomic.Int32
+
 	mutex sync.Mutex
 	// No work waits while its budgets have a balance.
 	cpu     cpuBudget
 	backend backendBudget
 	ceiling rateCeiling
+	pacer   handshakePacer
 	queues  [kindCount]*Queue
 	// Of the queues with items, the one with the lowest turn is served next. virtualTime is the last such turn.
 	// A turn is due at that of the queue's last item, plus that item's cost divided by the queue's present weight.
@@ -105,11 +117,17 @@ type Gate struct {
 	virtualTime          int64
 	handshakeCount       int64 // admitted since their queue was empty
 	// rewards is the work that is still exempt from backlogFactor, by the hash of a network.
-	rewards    [counterCount]time.Duration
-	priorities priorityTable
-	retries    retryTable
-	majority   majorityVote
-	isStopped  bool
+	rewards     [counterCount]time.Duration
+	priorities  priorityTable
+	retries     retryTable
+	majority    majorityVote
+	commonShare commonShareTable
+	// overloadEnd is overloadTime after the last tick that found a higher count of refused requests than refusedCount.
+	overloadEnd       time.Time
+	refusedCount      uint64
+	pools             poolTable
+	handshakeCapacity int64
+	isStopped         bool
 
 	// For the metrics.
 	admittedCounts  [kindCount]uint64
@@ -125,9 +143,17 @@ func NewGate(cpuCount int) *Gate {
 	g.priorities.seed, g.retries.seed = maphash.MakeSeed(), maphash.MakeSeed()
 	for kind := range g.queues {
 		g.queues[kind] = NewQueue()
-		g.queues[kind].staleAge = lateHandshakeWait // Other work is refused before that.
+		g.queues[kind].staleAge = 2 * maxBurstWait // No work waits for that long.
 	}
+	g.queues[Handshake].staleAge, g.handshakeCapacity = lateHandshakeWait, maxConnectionQueueLength
 	return g
+}
+
+// LimitWaitingHandshakes lowers the capacity of their queue to count.
+func (g *Gate) LimitWaitingHandshakes(count int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.handshakeCapacity = min(g.handshakeCapacity, int64(count))
 }
 
 type ignoringWaiter struct{}
@@ -144,16 +170,23 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 	if work.Kind == Request {
 		g.ceiling.offeredCost += work.Cost
 		g.majority.addRequest(work.Client)
+		g.recordConnectionUse(work, now)
 	}
 	queue := g.queues[work.Kind]
+	if work.IsOrder && g.hasTooManyOrders(work.Client) {
+		queue.refusedCount++
+		work.isDeferred = true
+		return Refused
+	}
 	// Priority requests borrow from the next two ticks, so they wait only if they would displace all others.
-	if g.isStopped || g.hasBalance(work.Kind) || work.Kind == Priority && queue.Len() == 0 && g.cpu.balance > -2*g.cpu.size {
+	if g.spendPrepayment(work, now) || g.isStopped || g.hasBalance(work.Kind) || work.Kind == Priority && queue.Len() == 0 && g.cpu.balance > -2*g.cpu.size {
 		g.spend(work.Kind, work.Cost)
 		if g.cpu.isHalfUsed() || g.backend.isHalfUsed() {
 			g.scheduleTick()
 		}
 		return Admitted
 	}
+	work.share = g.selectShare(work, now)
 	if g.promoteRetry(work, now) {
 		work.Kind, queue = retry, g.queues[retry]
 	}
@@ -164,11 +197,14 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 		g.admittedCounts[work.Kind]++
 		return Admitted
 	}
-	item := Item{Client: work.Client, Cost: int64(work.Cost), Size: max(work.Size, 1), StartTime: now, Waiter: waiter, cpuTime: work.Cost, attempt: work.attempt}
+	item := Item{Client: work.share, Cost: int64(work.Cost), Size: max(work.Size, 1), StartTime: now, Waiter: waiter, cpuTime: work.Cost, attempt: work.attempt}
+	if work.Kind == Handshake {
+		g.prepareHandshake(&item, work, now)
+	}
 	verdict := Queued
 	if work.Kind == Input {
 		item.Size = int64(work.Cost)
-		if queue.getNetworkSize(work.Client)+item.Size <= int64(maxInputDebt)/int64(max(queue.countNetworks(), 1)) {
+		if queue.getNetworkSize(work.share)+item.Size <= int64(maxInputDebt)/int64(max(queue.countNetworks(), 1)) {
 			item.Waiter, verdict = ignoringWaiter{}, Admitted
 		}
 	}
@@ -180,13 +216,13 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 		item.Cost, item.isYielding = item.Cost*retryBacklogFactor, true
 	case *reward > 0:
 		item.reward = reward
-	case queue.getNetworkSize(work.Client) > 0:
+	case queue.getNetworkSize(work.share) > 0:
 		item.Cost *= backlogFactor
 	}
 	if work.Kind == Handshake && queue.Len() == 0 {
 		g.handshakeCount = 0
 	}
-	if !queue.Push(item, g.getCapacity(work)) {
+	if !queue.Push(item, g.getCapacity(work, now)) {
 		return Refused
 	}
 	return verdict
@@ -198,12 +234,17 @@ func (g *Gate) hasOtherNetworks(client Client) bool {
 }
 
 func (g *Gate) hasBalance(kind Kind) bool {
-	return g.cpu.balance > 0 && (!kind.usesBackend() || g.backend.balance > 0 && g.ceiling.hasBalance())
+	return g.cpu.balance > 0 && (!kind.usesBackend() || g.hasBackendBalance()) && (kind != Handshake || g.pacer.hasBalance())
 }
+
+func (g *Gate) hasBackendBalance() bool { return g.backend.balance > 0 && g.ceiling.hasBalance() }
 
 func (g *Gate) spend(kind Kind, cost time.Duration) {
 	g.admittedCounts[kind]++
 	g.cpu.balance -= cost
+	if kind == Handshake {
+		g.pacer.spend()
+	}
 	if kind.usesBackend() {
 		g.backend.balance -= cost
 		g.ceiling.spend(cost)
@@ -218,14 +259,15 @@ func (g *Gate) scheduleTick() {
 	}
 }
 
-func (g *Gate) getCapacity(work *Work) int64 {
+func (g *Gate) getCapacity(work *Work, now time.Time) int64 {
 	switch work.Kind {
 	case Request:
-		if g.majority.isOther(work.Client) { // That client's refusals free enough connections, so this one can wait out a stall.
-			return retryCapacityFactor * g.queueLength
+		// The refusals of a client with the majority free enough connections, so another one can wait out a stall.
+		if now.After(g.overloadEnd) || g.majority.isOther(work.Client) {
+			return burstFactor * g.queueLength
 		}
 		// A waiting handshake shows that the network lacks a connection, which a refusal would free.
-		return max(g.queueLength-g.queues[Handshake].getNetworkSize(work.Client), g.queueLength/8)
+		return max(g.queueLength-g.queues[Handshake].getNetworkSize(work.share), g.queueLength/8)
 	case Lookup:
 		return g.queueLength
 	case retry:
@@ -233,7 +275,7 @@ func (g *Gate) getCapacity(work *Work) int64 {
 	case Priority:
 		return 8 * g.queueLength // A step costs about an eighth of an order.
 	case Handshake:
-		return maxConnectionQueueLength
+		return g.handshakeCapacity
 	default: // in units of cost; a connection has at most one item that blocks it
 		return maxConnectionQueueLength * int64(maxInputDebt)
 	}
@@ -247,15 +289,32 @@ func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	g.cpu.renew(delay)
 	g.backend.renew()
 	g.ceiling.renew(now)
+	g.pacer.renew(g.getPacedWait(now), g.cpu.meanDelay, now)
 	g.queues[Handshake].RefuseBefore(now.Add(-maxHandshakeWait))
+	minCount := g.admittedCounts[Handshake] + uint64(min(tickInterval+delay, time.Second).Seconds()*minPooledRatePerCPU*float64(g.cpuCount))
 	for g.admitNext(now) {
 	}
-	g.queues[retry].RefuseBefore(now.Add(-maxRetryWait))
-	for _, kind := range [...]Kind{Request, Priority, Input, Lookup} {
-		g.queues[kind].RefuseBefore(now.Add(-maxWait))
+	for g.admittedCounts[Handshake] < minCount && g.isPoolWaiting() {
+		g.admitItem(Handshake, now)
 	}
+	g.refuseOverdueWork(now)
 	// Only a tick refills the ceiling, and only an idle sample ends an overload.
-	return !g.hasBalance(Request) || g.ceiling.overloadedCount > 0
+	return !g.hasBalance(Request) || g.ceiling.overloadedCount > 0 || g.pacer.isActive
+}
+
+func (g *Gate) refuseOverdueWork(now time.Time) {
+	requestWait := maxBurstWait
+	if now.Before(g.overloadEnd) && !g.majority.hasMajority() {
+		requestWait = maxWait
+	}
+	for kind, wait := range [kindCount]time.Duration{
+		Request: requestWait, retry: maxRetryWait, Priority: maxBurstWait, Handshake: maxHandshakeWait, Input: maxWait, Lookup: maxWait,
+	} {
+		g.queues[kind].RefuseBefore(now.Add(-wait))
+	}
+	if count := g.queues[Request].refusedCount + g.queues[retry].refusedCount; count > g.refusedCount {
+		g.refusedCount, g.overloadEnd = count, now.Add(overloadTime)
+	}
 }
 
 // admitNext reports false if no work that waits has a balance.
@@ -272,25 +331,33 @@ func (g *Gate) admitNext(now time.Time) bool {
 	if next == kindCount {
 		return false
 	}
-	item := g.queues[next].Pop(now)
-	if next == Handshake && item.reward != nil && g.handshakeCount < handshakeBurstPerCPU*g.cpuCount {
+	g.virtualTime = max(g.virtualTime, nextTurn)
+	g.admitItem(next, now)
+	return true
+}
+
+// admitItem admits the next item of the queue of kind, which must not be empty.
+func (g *Gate) admitItem(kind Kind, now time.Time) {
+	item := g.queues[kind].Pop(now)
+	if kind == Handshake && item.reward != nil && g.handshakeCount < handshakeBurstPerCPU*g.cpuCount {
 		g.handshakeCount++
 		item.Cost /= unproductiveFactor
 	}
 	if item.isYielding && now.Sub(item.StartTime) >= maxWait {
 		item.Cost /= retryBacklogFactor
 	}
-	g.virtualTime = max(g.virtualTime, nextTurn)
-	g.lastTurns[next], g.lastCosts[next] = g.virtualTime, item.Cost
-	g.spend(next, item.cpuTime)
+	g.lastTurns[kind], g.lastCosts[kind] = g.virtualTime, item.Cost
+	g.spend(kind, item.cpuTime)
 	if item.reward != nil {
 		*item.reward -= item.cpuTime
+	}
+	if item.prepaying != nil {
+		item.prepaying.prepaidCost, item.prepaying.prepaymentEnd = prepaidOrderCost, now.Add(prepaymentLifetime)
 	}
 	if item.attempt != nil { // An equal request from now on is another order.
 		item.attempt.unixSeconds = uint32(now.Unix())
 	}
 	item.Waiter.Resume(true)
-	return true
 }
 
 // getWeight counts the waiting networks, so that a network gets the same share in each queue, but no queue outweighs
@@ -314,6 +381,7 @@ func (g *Gate) getWeight(kind Kind) int {
 func (g *Gate) ReportCompletion(client Client, cost time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.commonShare.removeNetwork(g.priorities.hashNetwork(client), client.Network)
 	reward := g.findReward(client)
 	*reward = min(*reward+rewardFactor*cost, maxRewardPerCPU*time.Duration(g.cpuCount))
 }

@@ -10,12 +10,6 @@ import (
 
 const modelFaultStart = 20 * time.Second
 
-// The errors of checkOnTimeFraction and checkRequestTime. The model's results vary slightly between runs.
-const (
-	latePattern       = `([\d.]+) of the orders finished within 10 s, expected 0\.99`
-	unansweredPattern = `a request was unanswered for ([\d.]+)s, expected at most 6 s`
-)
-
 var measuredMinute = interval{start: 15 * time.Second, end: 75 * time.Second}
 
 func newFault(duration time.Duration) interval {
@@ -82,61 +76,6 @@ func TestNewConnectionsOfABacklogAreAnsweredWithinSixSeconds(t *testing.T) {
 	testutil.RequireNoError(t, model.checkRequestTime())
 }
 
-func TestKnownIssueRepeatedFailoversAtPeakLoadMakeOrdersLate(t *testing.T) {
-	t.Parallel()
-	testutil.ExpectFailure(t, runRepeatedFailovers().checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.87, Max: 0.94})
-}
-
-func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
-	t.Parallel()
-	model := newPeakLoadModel()
-	model.shardOutage = newFault(10 * time.Second)
-	model.measured.start = model.shardOutage.end
-	model.run()
-	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.8, Max: 0.86})
-}
-
-func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
-	t.Parallel()
-	model := newPeakLoadModel()
-	model.load, model.cpuShortage = 1, newFault(20*time.Second) // The handshakes of all arrivals would take 120% of the CPU.
-	model.run()
-	testutil.ExpectFailure(t, model.checkRequestTime(), unansweredPattern, testutil.Severity{Min: 9.5, Max: 10.5})
-	testutil.ExpectFailure(t, runRepeatedFailovers().checkRequestTime(), unansweredPattern, testutil.Severity{Min: 6.5, Max: 9.5})
-}
-
-func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
-	t.Parallel()
-	model := &frontendModel{load: 5, measured: newFault(10 * time.Second)}
-	model.run()
-	var violation error
-	if fraction := model.getDeliveredFraction(); fraction < 0.85 {
-		violation = fmt.Errorf("%.3f of the capacity was delivered, expected 0.85", fraction)
-	}
-	testutil.ExpectFailure(t, violation, `([\d.]+) of the capacity was delivered, expected 0\.85`, testutil.Severity{Min: 0.8, Max: 0.84})
-}
-
-func TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall(t *testing.T) {
-	t.Parallel()
-	model := newFloodModel()
-	model.shardOutage = newFault(5 * time.Second)
-	model.run()
-	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.88, Max: 0.95})
-}
-
-// This is how the scenario slow-mirror misses its p99. The model needs no mirror for it.
-func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
-	t.Parallel()
-	model := newPeakLoadModel()
-	model.cpuShortage = newFault(4 * time.Second)
-	model.run()
-	var violation error
-	if 100*model.undelayedCount < 99*model.orderCount {
-		violation = fmt.Errorf("%d of %d orders finished within 2 s, expected 99%%", model.undelayedCount, model.orderCount)
-	}
-	testutil.ExpectFailure(t, violation, `(\d+) of 96000 orders finished within 2 s, expected 99%`, testutil.Severity{Min: 78_000, Max: 86_000})
-}
-
 // checkOrdersBesideGreedyNetworks offers 60% of the capacity to a machine that has become 1.5 times slower. As in the scenario
 // greedy-all, a fifth of the orders come from one address.
 func checkOrdersBesideGreedyNetworks(networkCount uint64) error {
@@ -156,8 +95,8 @@ func checkOrdersBesideGreedyNetworks(networkCount uint64) error {
 	return nil
 }
 
-func TestKnownIssueManyGreedyClientsDisplaceOrdersOnASlowerMachine(t *testing.T) {
+func TestManyGreedyClientsDisplaceNoOrdersOnASlowerMachine(t *testing.T) {
 	t.Parallel()
 	testutil.RequireNoError(t, checkOrdersBesideGreedyNetworks(1))
-	testutil.ExpectFailure(t, checkOrdersBesideGreedyNetworks(24), `([\d.]+) of the orders were admitted, expected 0\.99`, testutil.Severity{Min: 0.92, Max: 0.97})
+	testutil.RequireNoError(t, checkOrdersBesideGreedyNetworks(24))
 }

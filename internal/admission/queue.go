@@ -37,9 +37,10 @@ type Item struct {
 	Waiter     Waiter
 
 	// A Gate takes cpuTime from its budget, and from reward unless that is nil.
-	cpuTime time.Duration
-	reward  *time.Duration
-	attempt *firstAttempt // as in Work
+	cpuTime   time.Duration
+	reward    *time.Duration
+	attempt   *firstAttempt // as in Work
+	prepaying *Connection   // of a handshake whose cpuTime includes prepaidOrderCost
 	// isYielding marks a handshake whose Cost includes retryBacklogFactor.
 	isYielding bool
 }
@@ -118,6 +119,14 @@ func (q *Queue) countNetworks() int { return len(q.root.children) }
 func (q *Queue) getNetworkSize(client Client) int64 { return q.root.children[client.Network].getSize() }
 
 func (q *Queue) getOldest() *queuedItem { return q.arrivals.Front().Value.(*queuedItem) }
+
+// getLongestWait returns 0 for an empty queue.
+func (q *Queue) getLongestWait(now time.Time) time.Duration {
+	if q.Len() == 0 {
+		return 0
+	}
+	return now.Sub(q.getOldest().StartTime)
+}
 
 func (q *Queue) refuseItem(item *queuedItem) {
 	q.removeItem(item)

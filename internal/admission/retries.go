@@ -50,7 +50,10 @@ func (t *retryTable) recordAttempt(work *Work, now time.Time) (isRetry bool, age
 }
 
 // shouldDeferOrder reports whether a refusal makes an order late, so that an early retry would only make others late too.
-func (g *Gate) shouldDeferOrder(isRepeated bool) bool {
+func (g *Gate) shouldDeferOrder(client Client, isRepeated bool) bool {
+	if g.ceiling.isActive() && !g.majority.isOther(client) {
+		return true
+	}
 	retryCount := g.queues[retry].root.size
 	return retryCount >= retryCapacityFactor*g.queueLength/2 || isRepeated && retryCount+g.queues[Request].root.size >= g.queueLength/8
 }
@@ -63,12 +66,12 @@ func (g *Gate) promoteRetry(work *Work, now time.Time) bool {
 	}
 	var age time.Duration
 	work.IsRepeated, age = g.retries.recordAttempt(work, now)
-	work.isDeferred = work.IsOrder && g.shouldDeferOrder(work.IsRepeated)
+	work.isDeferred = work.IsOrder && g.shouldDeferOrder(work.Client, work.IsRepeated)
 	if !work.IsRepeated || work.IsOrder && age >= lateAge {
 		return false
 	}
 	hasReward := *g.findReward(work.Client) > 0
-	if !hasReward && g.queues[Request].getNetworkSize(work.Client)+g.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog {
+	if !hasReward && (work.IsInCommonShare() || g.queues[Request].getNetworkSize(work.Client)+g.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog) {
 		return false
 	}
 	holder := work.Client

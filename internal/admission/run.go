@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Wait submits work, and blocks until it is admitted or refused: for about 2 s at most, 3 s for a retry or 10 s for a handshake.
+// Wait submits work, and blocks until it is admitted or refused: for about 5 s at most.
 func (g *Gate) Wait(work *Work) bool {
 	waiter := waiterPool.Get().(channelWaiter)
 	defer waiterPool.Put(waiter)

@@ -120,7 +120,7 @@ func TestQueueResumesEveryItemOnce(t *testing.T) {
 	waiter := funcWaiter(func(bool) { openCount-- })
 	for range 50_000 {
 		now = now.Add(time.Duration(random.IntN(50)) * time.Millisecond)
-		item := Item{Client{random.Uint64N(8), random.Uint64N(4)}, 1 + random.Int64N(100), 1 + random.Int64N(5), now, waiter, 0, nil, nil, false}
+		item := Item{Client: Client{random.Uint64N(8), random.Uint64N(4)}, Cost: 1 + random.Int64N(100), Size: 1 + random.Int64N(5), StartTime: now, Waiter: waiter}
 		if queue.Push(item, 100) {
 			openCount++
 		}

@@ -175,6 +175,23 @@ func (c *Connection) Abort() error {
 	return c.Conn.Close()
 }
 
+// Reset closes the connection with a TCP reset, which its client notices at once, and which leaves no state in the kernel.
+func (c *Connection) Reset() {
+	if raw, err := c.Conn.(syscall.Conn).SyscallConn(); err == nil { // After an error, the connection is closed already.
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		})
+	}
+	_ = c.Abort()
+}
+
+// BlockNetwork charges the connection to its network as if Accept had refused it; see Listener.DropRefusedNetworks.
+func (c *Connection) BlockNetwork() {
+	if filter := c.listener.filter; filter != nil {
+		filter.chargeRefusal(GetAddress(c), time.Now())
+	}
+}
+
 func (c *Connection) releaseShares() {
 	c.moveToTier(c.listener.public, nil)
 	c.moveToTier(c.listener.protected, nil)

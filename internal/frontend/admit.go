@@ -51,6 +51,7 @@ func (f *Frontend) Gate() *admission.Gate { return f.gate }
 func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Message) {
 	work := &e.work
 	*work = admission.Work{Client: admission.IdentifyAddress(e.Address), Cost: requestCost, Size: int64(1 + len(e.Body)/usualBodySize), Path: e.Path}
+	work.Connection = e.Connection
 	if requestClass == classLookup {
 		work.Kind = admission.Lookup
 	}

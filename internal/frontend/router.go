@@ -135,6 +135,10 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 		return newUnavailable("too many requests are in progress")
 	}
 	defer slot.Release()
+	if e.work.IsOrder {
+		f.gate.BeginOrder(e.work.Client)
+		defer f.gate.EndOrder(e.work.Client)
+	}
 
 	if message != nil {
 		if err := f.authenticate(e, message, target); err != nil {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heliotrope.example/mtca/internal/admission"
 )
 
 // Handler answers requests of either HTTP version. It must not keep request.Body or response.
@@ -25,6 +27,8 @@ type Request struct {
 	ErrorStatus int
 	// WaitTime is how long the server paused before it read the request.
 	WaitTime time.Duration
+	// Connection is the state of the connection at the gate.
+	Connection *admission.Connection
 	// The handler sets IsAdmitted if the request has passed the gate. Otherwise its connection pays for it.
 	IsAdmitted bool
 

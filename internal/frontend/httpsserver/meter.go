@@ -35,8 +35,9 @@ var errOverShare = errors.New("the client's address exceeds its share of the CPU
 // that no admitted request accounts for, and pauses the input of an address that exceeds its share.
 type meter struct {
 	*connectionlimit.Connection
-	server *Server
-	debt   atomic.Int64 // a time.Duration of CPU time
+	server    *Server
+	gateState *admission.Connection
+	debt      atomic.Int64 // a time.Duration of CPU time
 
 	isEstablished bool          // the handshake is complete; set before a second goroutine starts
 	waitTime      time.Duration // for payments, since the last request; only the reading goroutine uses it

@@ -68,6 +68,8 @@ func New(listener net.Listener, config Config) *Server {
 	// Small initial records would split a certificate into several system calls.
 	config.TLS.DynamicRecordSizingDisabled = true
 	s := &Server{config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount)}
+	// At the listener's limit the kernel drops connection attempts, which a client takes longer to notice than a reset.
+	config.Gate.LimitWaitingHandshakes(config.MaxConnectionCount/2 + 1)
 	s.listener.SetMemorySize(config.MaxBufferedBytes)
 	s.listener.DropRefusedNetworks(listener)
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -85,18 +87,54 @@ func (s *Server) Serve() error {
 		if err != nil {
 			return err
 		}
-		source := connectionlimit.Unwrap(accepted)
-		s.workers.Go(func() { s.abortOnPanic(source, func() { s.routeConnection(source) }) })
+		s.submitHandshake(connectionlimit.Unwrap(accepted))
 	}
 }
 
-// routeConnection completes the handshake and passes the connection to the server of its protocol.
-func (s *Server) routeConnection(accepted *connectionlimit.Connection) {
-	source := s.newMeter(accepted)
+// pendingHandshake is a connection that waits at the gate, without a goroutine.
+type pendingHandshake struct {
+	server   *Server
+	accepted *connectionlimit.Connection
+	work     admission.Work
+}
+
+func (s *Server) submitHandshake(accepted *connectionlimit.Connection) {
 	accepted.BeginRequest() // A connection that waits for the server is not idle.
-	admitted := s.config.Gate.Wait(&admission.Work{Client: source.Client, Kind: admission.Handshake, Cost: handshakeCost})
+	pending := &pendingHandshake{s, accepted, admission.Work{Client: accepted.Client, Kind: admission.Handshake, Cost: handshakeCost, Connection: new(admission.Connection)}}
+	switch s.config.Gate.Submit(&pending.work, pending, time.Now()) {
+	case admission.Admitted:
+		pending.Resume(true)
+	case admission.Refused:
+		pending.resetConnection()
+	case admission.Queued:
+	}
+}
+
+// Resume implements admission.Waiter.
+func (p *pendingHandshake) Resume(admitted bool) {
+	if !admitted {
+		p.server.workers.Go(p.resetConnection)
+		return
+	}
+	p.server.workers.Go(func() {
+		p.server.abortOnPanic(p.accepted, func() { p.server.routeConnection(p.accepted, p.work.Connection) })
+	})
+}
+
+// resetConnection is the only response that costs less than a handshake. A network that completes no order would only connect again.
+func (p *pendingHandshake) resetConnection() {
+	if p.work.IsInCommonShare() {
+		p.accepted.BlockNetwork()
+	}
+	p.accepted.Reset()
+}
+
+// routeConnection completes the handshake and passes the connection to the server of its protocol.
+func (s *Server) routeConnection(accepted *connectionlimit.Connection, gateState *admission.Connection) {
+	source := s.newMeter(accepted)
+	source.gateState = gateState
 	accepted.EndRequest()
-	if !admitted || accepted.IsClosedByPeer() {
+	if accepted.IsClosedByPeer() {
 		accepted.Close()
 		return
 	}
@@ -136,6 +174,7 @@ func (s *Server) handleRequest(source *meter, request *Request, response *Respon
 	source.BeginRequest()
 	defer source.limitSavings()
 	defer source.EndRequest()
+	request.Connection = source.gateState
 	*response = Response{Links: response.linkArray[:0]}
 	if workerpool.LogPanic(s.config.Logger, func() { s.config.Handler(request, response) }) {
 		*response = Response{Status: http.StatusInternalServerError}

@@ -3,6 +3,7 @@ package httpsserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -150,4 +152,35 @@ func TestConnectionThatWasToldToRetryIsEvictedLast(t *testing.T) {
 	idle.exchangeText(t, getRequest, http.StatusOK, "")
 	idle.requireClosed(t)
 	retrying.exchangeText(t, getRequest, http.StatusOK, "")
+}
+
+func TestConnectionWithoutATimelyHandshakeIsReset(t *testing.T) {
+	t.Parallel()
+	const capacity = 4 // of which 3 may wait
+	gate := admission.NewGate(1)
+	gate.Submit(&admission.Work{Cost: time.Hour}, nil, time.Now()) // It uses up the budget.
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := New(listener, Config{Gate: gate, TLS: new(tls.Config), MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	go func() { _ = server.Serve() }()
+	t.Cleanup(func() { _ = server.Shutdown(context.Background()) })
+	results := make(chan error, capacity)
+	for range capacity {
+		go func() {
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			if err == nil {
+				defer conn.Close()
+				_ = conn.SetDeadline(time.Now().Add(time.Minute)) // The read reports a failure.
+				_, err = conn.Read(make([]byte, 1))
+			}
+			results <- err
+		}()
+	}
+	for index := range capacity {
+		if index == 1 { // The first reset needs no tick.
+			gate.Tick(0, time.Now().Add(5*time.Second))
+		}
+		if err := <-results; !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("connection %d ends with %v, expected a reset", index, err)
+		}
+	}
 }

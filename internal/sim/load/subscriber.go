@@ -91,6 +91,7 @@ func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline
 	defer func() {
 		if isReset(err) {
 			f.traffic.resets.Add(1)
+			err = fmt.Errorf("%w: %w", acmeclient.ErrHandshakeReset, err)
 		}
 	}()
 	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })

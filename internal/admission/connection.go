@@ -1,0 +1,76 @@
+package admission
+
+import "time"
+
+// A handshake costs a third of an order, and what it is good for depends on the client (journal/overload-with-new-connections.md):
+//
+//   - Most clients place one order on a connection. If that order were refused, the handshake would be wasted. A handshake that has
+//     to wait therefore also pays for an order, which then waits no more, so such a client gets either a certificate or a reset.
+//   - A client with a pool opens a connection because all of its others are busy, and stops once enough of them carry prompt refusals.
+//     Its handshakes pay for nothing else, and never stop altogether.
+
+const (
+	// prepaidOrderCost is the estimate of an order with one name. A request that costs up to that much more still goes ahead.
+	prepaidOrderCost = time.Millisecond
+	// prepaymentLifetime covers the directory, a nonce, renewal information and a registration of a distant client.
+	prepaymentLifetime = 5 * time.Second
+	// A network has a pool for poolLifetime after one of its connections has carried a second order.
+	poolLifetime = 30 * time.Second
+	// minPooledRatePerCPU is the rate of handshakes, per second, that is admitted whatever the budget while one of a pool waits.
+	minPooledRatePerCPU = 256
+)
+
+// Connection is what a Gate knows about a client's connection. The zero value is a new one. The gate's mutex guards the fields.
+type Connection struct {
+	// prepaidCost is reserved in the CPU budget for the requests until prepaymentEnd.
+	prepaidCost   time.Duration
+	prepaymentEnd time.Time
+	hasOrdered    bool
+}
+
+// poolTable recognizes the networks that reuse their connections.
+type poolTable struct {
+	// ends holds Unix seconds, by the hash of a network.
+	ends [counterCount]uint32
+	// lastHandshakeTime is when the latest handshake of a pool had to wait.
+	lastHandshakeTime time.Time
+}
+
+func (g *Gate) recordConnectionUse(work *Work, now time.Time) {
+	if !work.IsOrder || work.Connection == nil {
+		return
+	}
+	if work.Connection.hasOrdered {
+		g.pools.ends[g.priorities.hashNetwork(work.Client)] = uint32(now.Add(poolLifetime).Unix())
+	}
+	work.Connection.hasOrdered = true
+}
+
+// prepareHandshake completes item, a handshake of work that has to wait.
+func (g *Gate) prepareHandshake(item *Item, work *Work, now time.Time) {
+	switch {
+	case work.IsInCommonShare():
+	case g.pools.ends[g.priorities.hashNetwork(work.Client)] > uint32(now.Unix()):
+		g.pools.lastHandshakeTime = now
+	case work.Connection != nil:
+		item.prepaying, item.cpuTime = work.Connection, work.Cost+prepaidOrderCost
+	}
+}
+
+// isPoolWaiting reports whether the queue of handshakes may contain one of a pool.
+func (g *Gate) isPoolWaiting() bool {
+	handshakes := g.queues[Handshake]
+	return handshakes.Len() > 0 && !g.pools.lastHandshakeTime.Before(handshakes.getOldest().StartTime)
+}
+
+// spendPrepayment returns the reserved part of the cost of work to the CPU budget, and reports whether work may go ahead.
+func (g *Gate) spendPrepayment(work *Work, now time.Time) bool {
+	connection := work.Connection
+	if work.Kind != Request || connection == nil || connection.prepaidCost == 0 || now.After(connection.prepaymentEnd) {
+		return false
+	}
+	amount := min(work.Cost, connection.prepaidCost)
+	connection.prepaidCost -= amount
+	g.cpu.balance += amount
+	return work.Cost <= amount+prepaidOrderCost && g.hasBackendBalance()
+}

@@ -1,0 +1,91 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// simulateNewConnections offers 5 times the capacity from one address. Each order has its own connection, and arrives 1 s after the
+// admission of its handshake. It returns the counts of the last 10 of 30 s.
+func simulateNewConnections() (handshakes *source, admittedOrderCount, refusedOrderCount int, result *simulation) {
+	const handshakeCost, orderDelay = orderCost / 3, time.Second
+	s := &simulation{gate: NewGate(testCPUCount), start: time.Unix(1e9, 0)}
+	s.now, handshakes = s.start, new(source)
+	dueOrders := map[time.Time][]*Connection{}
+	submit := func(work *Work, finish funcWaiter) {
+		if verdict := s.gate.Submit(work, finish, s.now); verdict != Queued {
+			finish(verdict == Admitted)
+		}
+	}
+	for ; s.now.Sub(s.start) < 30*time.Second; s.runFor(time.Millisecond) {
+		if s.now.Sub(s.start) == 20*time.Second {
+			*handshakes, admittedOrderCount, refusedOrderCount, s.usedTime, s.longestBacklog = source{}, 0, 0, 0, 0
+		}
+		for range 5 * ordersPerSecond * 3 / 4 / 1000 {
+			connection, startTime := new(Connection), s.now
+			submit(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: handshakeCost, Connection: connection}, func(admitted bool) {
+				if handshakes.longestWait = max(handshakes.longestWait, s.now.Sub(startTime)); admitted {
+					s.backlog += handshakeCost
+					dueOrders[s.now.Add(orderDelay)] = append(dueOrders[s.now.Add(orderDelay)], connection)
+				}
+			})
+		}
+		for _, connection := range dueOrders[s.now] {
+			work := Work{Client: Client{1, 1}, Cost: orderCost, IsOrder: true, Connection: connection}
+			submit(&work, func(admitted bool) {
+				if !admitted {
+					refusedOrderCount++
+					return
+				}
+				admittedOrderCount++
+				s.backlog, s.completed = s.backlog+orderCost, append(s.completed, work)
+			})
+		}
+		delete(dueOrders, s.now)
+	}
+	return handshakes, admittedOrderCount, refusedOrderCount, s
+}
+
+func TestOverloadWithNewConnectionsWastesNoHandshake(t *testing.T) {
+	handshakes, admittedCount, refusedCount, result := simulateNewConnections()
+	if capacity := 10 * ordersPerSecond * 3 / 4; refusedCount > 0 || admittedCount < capacity*85/100 {
+		t.Errorf("%d orders were admitted and %d refused after their handshake, expected 85%% of %d and none", admittedCount, refusedCount, capacity)
+	}
+	if handshakes.longestWait > 6*time.Second || result.longestBacklog > time.Second {
+		t.Errorf("a handshake waited for %v and the CPU's backlog reached %v, expected at most 6 s and 1 s", handshakes.longestWait, result.longestBacklog)
+	}
+}
+
+func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {
+	gate, now := NewGate(1), time.Unix(1e9, 0)
+	gate.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
+	pool, reused := Client{Network: 1}, new(Connection)
+	gate.ReportCompletion(pool, time.Second)
+	var connections []*Connection
+	admittedCount := 0
+	submitHandshakes := func() {
+		for range 100 {
+			connections = append(connections, new(Connection))
+			gate.Submit(&Work{Client: pool, Kind: Handshake, Cost: orderCost, Connection: connections[len(connections)-1]}, funcWaiter(func(admitted bool) {
+				if admitted {
+					admittedCount++
+				}
+			}), now)
+		}
+		for range 100 {
+			now = now.Add(tickInterval)
+			gate.Tick(0, now)
+		}
+	}
+	if submitHandshakes(); admittedCount > 0 {
+		t.Fatalf("%d handshakes were admitted without a budget, expected none before a connection is reused", admittedCount)
+	}
+	now = now.Add(maxHandshakeWait)
+	gate.Tick(0, now)
+	for range 2 {
+		gate.Submit(&Work{Client: pool, Cost: orderCost, IsOrder: true, Connection: reused}, ignoringWaiter{}, now)
+	}
+	if submitHandshakes(); admittedCount != 100 || connections[len(connections)-1].prepaidCost > 0 {
+		t.Errorf("%d of 100 handshakes of a pool were admitted, and the last prepaid %v", admittedCount, connections[len(connections)-1].prepaidCost)
+	}
+}

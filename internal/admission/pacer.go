@@ -1,0 +1,61 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Pacing starts once a handshake has waited for pacingWait, at the mean rate of about the last pacingMeanTime. It ends when none waits.
+	pacingWait, pacingMeanTime = 2 * time.Second, 2 * time.Second
+	// In a second the rate grows by up to pacingGain while the mean wait for the CPU is below pacedDelay, and falls by up to twice that
+	// above it. At targetDelay the CPU budget would still interrupt the handshakes.
+	pacingGain, pacedDelay = 0.1, targetDelay / 2
+	otherBacklogWait       = 500 * time.Millisecond
+	// minPacedRate is in handshakes a second.
+	minPacedRate = 100
+)
+
+// handshakePacer admits a lasting backlog of handshakes at a rate that changes slowly. The work of a connection comes several
+// round trips after its admission. The CPU budget alone would admit seconds of work in that time, and then none.
+type handshakePacer struct {
+	isActive      bool
+	lastTick      time.Time
+	admittedCount float64 // since lastTick
+	rate, balance float64
+}
+
+func (p *handshakePacer) hasBalance() bool { return !p.isActive || p.balance > 0 }
+
+func (p *handshakePacer) spend() {
+	p.admittedCount++
+	p.balance--
+}
+
+// getPacedWait returns the longest wait of a handshake, or 0 if handshakes must not be paced: one of a pool waits, or
+// there is a backlog of other work, which would take all that the handshakes leave.
+func (g *Gate) getPacedWait(now time.Time) time.Duration {
+	for kind, queue := range g.queues {
+		if Kind(kind) != Handshake && queue.getLongestWait(now) >= otherBacklogWait {
+			return 0
+		}
+	}
+	if g.isPoolWaiting() {
+		return 0
+	}
+	return g.queues[Handshake].getLongestWait(now)
+}
+
+// renew starts a tick. longestWait is from Gate.getPacedWait.
+func (p *handshakePacer) renew(longestWait, meanDelay time.Duration, now time.Time) {
+	elapsed := min(now.Sub(p.lastTick), time.Hour).Seconds()
+	switch headroom := max(1-float64(meanDelay)/float64(pacedDelay), -2); {
+	case !p.isActive:
+		p.rate = (p.rate*pacingMeanTime.Seconds() + p.admittedCount) / (pacingMeanTime.Seconds() + elapsed)
+	case headroom < 0 || p.balance <= 0: // A rate that limits nothing must not grow.
+		p.rate = max(p.rate*math.Exp(pacingGain*headroom*min(elapsed, 1)), minPacedRate)
+	}
+	p.lastTick, p.admittedCount = now, 0
+	p.isActive = longestWait >= pacingWait || p.isActive && longestWait > 0
+	p.balance = min(max(p.balance, -1)+p.rate*elapsed, max(p.rate*smoothingTime.Seconds(), 1))
+}
