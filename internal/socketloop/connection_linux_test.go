@@ -179,6 +179,46 @@ func TestDatagramsKeepTheirBoundaries(t *testing.T) {
 	})
 }
 
+func TestBatchesOfDatagramsArriveInOrder(t *testing.T) {
+	const datagramTotal = 2*datagramCount + 1
+	encode := func(buffer []byte, index int) []byte {
+		if index%2 == 1 {
+			return buffer
+		}
+		return append(buffer, bytes.Repeat([]byte{byte(index)}, 1+index)...)
+	}
+	runInBothModes(t, func(t *testing.T) {
+		for _, dial := range []func(*net.UDPAddr) (net.Conn, error){
+			func(address *net.UDPAddr) (net.Conn, error) { return DialUDP(address.AddrPort()) },
+			func(address *net.UDPAddr) (net.Conn, error) { return net.DialUDP("udp", nil, address) },
+		} {
+			server := testutil.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+			conn := closeAfterTest(t, testutil.Must(dial(server.LocalAddr().(*net.UDPAddr))))
+			testutil.RequireNoError(t, WriteDatagrams(conn, 2*datagramTotal, encode))
+			for buffer, count := make([]byte, MaxDatagramSize), 0; count < datagramTotal; count++ {
+				size, client, _ := server.ReadFromUDP(buffer)
+				testutil.Must(server.WriteToUDP(buffer[:size], client))
+			}
+			for index := 0; index < 2*datagramTotal; {
+				testutil.RequireNoError(t, ReadDatagrams(conn, func(actual []byte) {
+					if expected := encode(nil, index); !bytes.Equal(actual, expected) {
+						t.Fatalf("received %x, expected %x", actual, expected)
+					}
+					index += 2
+				}))
+			}
+			testutil.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+			if err := ReadDatagrams(conn, nil); !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("error = %v, expected a timeout", err)
+			}
+			testutil.RequireNoError(t, errors.Join(server.Close(), conn.SetReadDeadline(time.Time{}), WriteDatagrams(conn, 1, encode)))
+			if err := ReadDatagrams(conn, nil); !errors.Is(err, syscall.ECONNREFUSED) {
+				t.Errorf("error = %v, expected a refusal", err)
+			}
+		}
+	})
+}
+
 func TestIPv6AddressesSurviveBothConversions(t *testing.T) {
 	inner, err := net.Listen("tcp", "[::1]:0")
 	if err != nil {

@@ -28,6 +28,16 @@ func DialUDP(address netip.AddrPort) (net.Conn, error) {
 	return net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
 }
 
+// WriteDatagrams sends on conn, a UDP socket, what encode appends for each index below count, unless that is nothing.
+func WriteDatagrams(conn net.Conn, count int, encode func(buffer []byte, index int) []byte) error {
+	return writeEachDatagram(conn, count, encode)
+}
+
+// ReadDatagrams calls handle with the next datagram of conn, a UDP socket.
+func ReadDatagrams(conn net.Conn, handle func(datagram []byte)) error {
+	return readOneDatagram(conn, handle)
+}
+
 // NewListener returns inner.
 func NewListener(inner net.Listener) (net.Listener, error) { return inner, nil }
 

@@ -6,7 +6,36 @@
 // Only Linux has the loop. On other systems the connections are those of package net.
 package socketloop
 
-import "errors"
+import (
+	"errors"
+	"net"
+)
 
 // ErrNoRoute reports that no packet could leave this machine for the address.
 var ErrNoRoute = errors.New("the CA has no route to that address")
+
+// MaxDatagramSize exceeds every UDP payload that Ethernet carries without fragments.
+const MaxDatagramSize = 1500
+
+// writeEachDatagram is WriteDatagrams for a connection outside the loop.
+func writeEachDatagram(conn net.Conn, count int, encode func(buffer []byte, index int) []byte) error {
+	buffer := make([]byte, 0, MaxDatagramSize)
+	for index := range count {
+		if datagram := encode(buffer, index); len(datagram) > 0 {
+			if _, err := conn.Write(datagram); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readOneDatagram is ReadDatagrams for a connection outside the loop.
+func readOneDatagram(conn net.Conn, handle func(datagram []byte)) error {
+	buffer := make([]byte, MaxDatagramSize)
+	size, err := conn.Read(buffer)
+	if err == nil {
+		handle(buffer[:size])
+	}
+	return err
+}

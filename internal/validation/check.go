@@ -38,7 +38,8 @@ type check struct {
 	startTime time.Time
 	deadline  time.Time // the end of the retry period
 	isRetry   bool
-	attempt   attempt // the one in progress
+	timer     *time.Timer // of waitForLookup
+	attempt   attempt     // the one in progress
 }
 
 // attempt describes the steps that got no answer. The attempt may go on after one, as with IPv4 after IPv6, but its
@@ -146,12 +147,16 @@ func (c *check) waitForLookup(lookup *resolver.Lookup, deadline time.Time) bool 
 		return true
 	default:
 	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
+	if c.timer == nil {
+		c.timer = time.NewTimer(time.Until(deadline))
+	} else {
+		c.timer.Reset(time.Until(deadline))
+	}
+	defer c.timer.Stop()
 	select {
 	case <-lookup.Done():
 		return true
-	case <-timer.C:
+	case <-c.timer.C:
 	case <-c.ctx.Done():
 	}
 	return false

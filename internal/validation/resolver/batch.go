@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
@@ -117,11 +118,6 @@ func (b *batch) dialServer(network, server string) (_ net.Conn, closeConn func()
 	return conn, func() { stop(); _ = conn.Close() }, nil
 }
 
-// datagramBuffer has one byte more than a response may have, which reveals a larger datagram.
-type datagramBuffer [maxUDPSize + 1]byte
-
-var datagramPool = sync.Pool{New: func() any { return new(datagramBuffer) }}
-
 // exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one. It retransmits them
 // and handles responses until b.ctx ends or the server proves unreachable.
 func (b *batch) exchangeUDP(server string) {
@@ -130,25 +126,22 @@ func (b *batch) exchangeUDP(server string) {
 		return
 	}
 	defer closeConn()
-	buffer := datagramPool.Get().(*datagramBuffer)
-	defer datagramPool.Put(buffer)
 	firstID := uint16(rand.Uint32())
 	hasResponse := make([]bool, len(b.lookups))
+	encodeQuery := func(buffer []byte, index int) []byte {
+		if lookup := b.lookups[index]; !lookup.finished.Load() && !lookup.isContinuing.Load() {
+			return appendQuery(buffer, firstID+uint16(index), lookup.question)
+		}
+		return nil
+	}
 	for delay := firstRetransmitDelay; ; delay = min(2*delay, maxRetransmitDelay) {
-		for index, lookup := range b.lookups {
-			if lookup.finished.Load() || lookup.isContinuing.Load() {
-				continue
-			}
-			if _, err := conn.Write(appendQuery(buffer[:0], firstID+uint16(index), lookup.question)); err != nil {
-				return
-			}
+		if socketloop.WriteDatagrams(conn, len(b.lookups), encodeQuery) != nil {
+			return
 		}
 		clear(hasResponse)
 		err := conn.SetReadDeadline(time.Now().Add(delay))
 		for err == nil && b.ctx.Err() == nil {
-			var size int
-			size, err = conn.Read(buffer[:])
-			b.handleResponse(server, buffer[:size], firstID, hasResponse)
+			err = socketloop.ReadDatagrams(conn, func(response []byte) { b.handleResponse(server, response, firstID, hasResponse) })
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
@@ -161,7 +154,7 @@ func (b *batch) handleResponse(server string, response []byte, firstID uint16, h
 	if len(response) < 2 {
 		return
 	}
-	if len(response) > maxUDPSize { // The kernel has discarded the rest of the datagram.
+	if len(response) > maxUDPSize { // The kernel may have discarded the rest of the datagram.
 		response[2] |= truncatedFlag
 	}
 	id := binary.BigEndian.Uint16(response)
