@@ -65,6 +65,7 @@ type Server struct {
 func New(listener net.Listener, config Config) *Server {
 	config.TLS = config.TLS.Clone()
 	config.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
+	useDeterministicSignatures(config.TLS)
 	// Small initial records would split a certificate into several system calls.
 	config.TLS.DynamicRecordSizingDisabled = true
 	s := &Server{config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount)}
