@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// tickInterval trades CPU time against latency: an order waits for input about 7 times. Ticks are at its multiples on
-	// the wall clock, as are the frames of package rpc, so that a thread wakes once for both.
-	tickInterval = 2500 * time.Microsecond
+	// tickInterval trades CPU time against latency. It is the shortest batch period of package rpc, whose frames leave at its
+	// multiples on the wall clock. Ticks lie tickOffset after those, so that most requests make their call before the next frame,
+	// for which they would have waited anyway.
+	tickInterval = 10 * time.Millisecond
+	tickOffset   = 5 * time.Millisecond
 	// maxBatchSize is the number of connections that one goroutine serves in a tick. Larger ticks use more cores.
 	maxBatchSize  = 64
 	maxEventCount = 1024
@@ -131,7 +133,7 @@ func (l *loop) serveAtOnce() error {
 func (l *loop) serveInTicks() {
 	l.isTicking.Store(true)
 	for l.meter.isBusy {
-		time.Sleep(timeutil.UntilMultiple(time.Duration(time.Now().UnixNano()), tickInterval))
+		time.Sleep(timeutil.UntilMultiple(time.Duration(time.Now().UnixNano())-tickOffset, tickInterval))
 		l.receiveEvents()
 	}
 	l.isTicking.Store(false)
