@@ -63,8 +63,11 @@ func (n *node) startRole() (started *role, err error) {
 // governThreads adapts GOMAXPROCS to the load of started until ctx ends.
 func (n *node) governThreads(ctx context.Context, started *role) {
 	workload := parallelism.Requests
-	if n.config.Role == config.RoleSequencer || n.config.Role == config.RoleMirror {
+	switch n.config.Role {
+	case config.RoleSequencer, config.RoleMirror:
 		workload = parallelism.Pipeline
+	case config.RoleFrontend:
+		workload = parallelism.Frontend
 	}
 	parallelism.Run(ctx, workload, func() time.Duration {
 		startTime := time.Now()

@@ -44,6 +44,9 @@ const (
 	// Pipeline has serial stages beside parallel bursts. A stage that waits for a thread lowers the
 	// throughput while the threads are still partly idle (journal/mirror-uploads.md).
 	Pipeline
+	// Frontend is Requests without compactions. Its collections fit into the idle quarter of two or more threads, so it
+	// needs no spare one, which would cost it 3 to 4% (journal/frontend-roofline.md).
+	Frontend
 )
 
 // governor decides the limit from samples.
@@ -67,10 +70,11 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	}
 	g.smoothedUsage += (cpuTime.Seconds() - g.smoothedUsage*elapsed.Seconds()) / max(smoothingTime, elapsed).Seconds()
 	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
-	needed := int(math.Ceil(usage / targetUtilization))
-	if usage > idleUsage {
-		needed++ // A collection or compaction that starts takes this thread, not one that serves requests.
+	spareCount := 0
+	if usage > idleUsage && (g.workload != Frontend || usage <= targetUtilization) {
+		spareCount = 1 // A collection or compaction that starts takes this thread, not one that serves requests.
 	}
+	needed := int(math.Ceil(usage/targetUtilization)) + spareCount
 	switch {
 	case g.delayedCount > 2, g.workload == Pipeline && g.smoothedUsage > maxPipelineUsage:
 		g.limit, g.hold = g.maxLimit, holdTime
@@ -80,7 +84,7 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 		return g.limit
 	case g.delay > time.Duration(g.sampleCount)*maxMeanDelay:
 		g.limit, g.hold = max(g.limit+1, needed), holdTime
-	case usage > idleUsage && usage > maxUtilization*float64(g.limit-1):
+	case usage > idleUsage && usage > maxUtilization*float64(g.limit-spareCount):
 		g.limit = needed
 	case g.hold == 0:
 		g.limit = min(g.limit, needed)

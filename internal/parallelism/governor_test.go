@@ -29,6 +29,19 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 	})
 }
 
+func TestBusyFrontendHasNoSpareThread(t *testing.T) {
+	checkLimits(t, Frontend, []loadStep{
+		{"idle", window, 0, 0, 1},
+		{"light load", window, 0.3, 0, 2},
+		{"one busy thread", window, 1, 0, 2},
+		{"busy without queueing", window, 1.9, 0, 3},
+		{"queueing", 3 * sampleInterval, 3, time.Second, 32},
+		{"settled", holdTime + 2*window, 2.9, 0, 4},
+		{"within the band", 5 * window, 3.4, 0, 4},
+		{"above the band", 2 * window, 3.6, 0, 5},
+	})
+}
+
 func TestBusyPipelineHasNoLimit(t *testing.T) {
 	checkLimits(t, Pipeline, []loadStep{
 		{"light load", 2 * window, 0.2, 0, 1},

@@ -29,10 +29,16 @@ func getPublicURL(cluster *config.Cluster, member config.Member) *url.URL {
 	return parsed
 }
 
+// frontendGCHeadroomMiB halves the collections of a frontend, each of which scans the stacks of all held requests.
+const frontendGCHeadroomMiB = 256
+
 // describeNode returns the node file of member.
 func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	node := config.NewNode()
 	node.Name, node.Role, node.Files.AdminToken = member.Name, member.Role, adminTokenFile
+	if member.Role == config.RoleFrontend {
+		node.GCHeadroomMiB = frontendGCHeadroomMiB
+	}
 	if cluster.DataRoot != "" {
 		node.DataDirectory = filepath.Join(cluster.DataRoot, member.Name)
 	}
