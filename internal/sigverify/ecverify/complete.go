@@ -1,10 +1,5 @@
 package ecverify
 
-import (
-	"bytes"
-	"math/big"
-)
-
 // nistPoint is a pointer to one of nistec's point types.
 type nistPoint[P any] interface {
 	comparable
@@ -76,7 +71,7 @@ func (c completeArithmetic[P]) addEntry(point, entry *P, negative bool) {
 
 func (completeArithmetic[P]) isInfinity(point *P) bool { return (*point).IsInfinity() == 1 }
 
-func (c completeArithmetic[P]) hasX(point *P, x *big.Int) bool {
+func (completeArithmetic[P]) hasX(point *P, x integer) bool {
 	actual, err := (*point).BytesX()
-	return err == nil && bytes.Equal(actual, x.FillBytes(make([]byte, c.coordinateSize)))
+	return err == nil && decodeInteger(actual) == x
 }

@@ -8,14 +8,11 @@ import (
 	"crypto/elliptic"
 	"errors"
 	"math/big"
-	"math/bits"
-	"slices"
 	"sync"
 
 	"filippo.io/nistec"
 
 	"heliotrope.example/mtca/internal/sigverify/adx"
-	"heliotrope.example/mtca/internal/sigverify/modinv"
 )
 
 // Key is an immutable public key. It is safe for concurrent use.
@@ -63,25 +60,22 @@ type arithmetic[P, T any] interface {
 	isInfinity(point *P) bool
 	// hasX reports whether the affine x-coordinate of a finite point is x, which is below the modulus.
 	// Afterwards point is valid only for further calls of hasX.
-	hasX(point *P, x *big.Int) bool
+	hasX(point *P, x integer) bool
 }
 
 // curve holds what all keys on one curve share.
 type curve[P, T any] struct {
 	arithmetic[P, T]
-	standard       elliptic.Curve
-	order, modulus *big.Int
-	inverter       *modinv.Modulus // of order
-	byteSize       int
-	tableShapes    [2]combShape // by TableSize
-	generator      *comb[T]
-	workspaces     sync.Pool // of *workspace[P, T]
+	standard    elliptic.Curve
+	order       *groupOrder
+	byteSize    int
+	tableShapes [2]combShape // by TableSize
+	generator   *comb[T]
+	workspaces  sync.Pool // of *workspace[P, T]
 }
 
 // workspace holds the temporary values of one verification, so that it does not allocate them.
 type workspace[P, T any] struct {
-	r, s, digest, inverse, product, quotient, remainder big.Int
-
 	sum                      P
 	hasSum                   bool // false while sum is the empty sum
 	multiples                [2 * oddMultipleCount]P
@@ -129,7 +123,7 @@ func ParseP384WithADX(encoded []byte) (Key, error) { return getP384WithADX().par
 func newCurve[P, T any](standard elliptic.Curve, operations arithmetic[P, T], generatorShape, small, large combShape) *curve[P, T] {
 	parameters := standard.Params()
 	c := &curve[P, T]{
-		arithmetic: operations, standard: standard, order: parameters.N, modulus: parameters.P, inverter: modinv.NewModulus(parameters.N),
+		arithmetic: operations, standard: standard, order: newGroupOrder(parameters.N),
 		byteSize: parameters.BitSize / 8, tableShapes: [2]combShape{SmallTable: small, LargeTable: large},
 	}
 	c.workspaces.New = func() any { return new(workspace[P, T]) }
@@ -182,48 +176,38 @@ func (k *key[P, T]) TableBytes() int {
 
 func (k *key[P, T]) Verify(digest, r, s []byte) bool {
 	c := k.curve
-	w := c.workspaces.Get().(*workspace[P, T])
-	defer c.workspaces.Put(w)
-	if !c.isValidScalar(w.r.SetBytes(r)) || !c.isValidScalar(w.s.SetBytes(s)) {
+	rValue, isRInRange := c.order.decodeScalar(r)
+	sValue, isSInRange := c.order.decodeScalar(s)
+	if !isRInRange || !isSInRange {
 		return false
 	}
-	isInverted := c.invertS(w)
-	k.computeSum(w, digest)
+	u1, u2, isInverted := c.order.divideScalars(new(decodeInteger(digest[:min(len(digest), c.byteSize)])), &rValue, &sValue)
+	w := c.workspaces.Get().(*workspace[P, T])
+	defer c.workspaces.Put(w)
+	k.computeSum(w, u1, u2)
 	if !isInverted || c.isInfinity(&w.sum) {
 		// An incomplete addition may have met equal operands, which only a constructed input causes.
 		standardKey, err := ecdsa.ParseUncompressedPublicKey(c.standard, k.encoded)
-		return err == nil && ecdsa.Verify(standardKey, digest, &w.r, &w.s)
+		return err == nil && ecdsa.Verify(standardKey, digest, new(big.Int).SetBytes(r), new(big.Int).SetBytes(s))
 	}
-	// r is x modulo the order, and the modulus is less than twice the order.
-	return c.hasX(&w.sum, &w.r) || w.product.Add(&w.r, c.order).Cmp(c.modulus) < 0 && c.hasX(&w.sum, &w.product)
+	if c.hasX(&w.sum, rValue) {
+		return true
+	}
+	// r is x modulo the order, and the prime is less than twice the order.
+	wrapped := new(big.Int).Add(new(big.Int).SetBytes(r), c.standard.Params().N)
+	return wrapped.Cmp(c.standard.Params().P) < 0 && c.hasX(&w.sum, decodeInteger(wrapped.Bytes()))
 }
 
-func (c *curve[P, T]) isValidScalar(value *big.Int) bool {
-	return value.Sign() > 0 && value.Cmp(c.order) < 0
-}
-
-// invertS sets w.inverse to 1/s modulo the order, and reports whether a multiplication confirms that.
-func (c *curve[P, T]) invertS(w *workspace[P, T]) bool {
-	wordCount := len(c.order.Bits())
-	words := slices.Grow(w.inverse.Bits()[:0], wordCount)[:wordCount]
-	modinv.Invert(c.inverter, words, w.s.Bits(), bits.UintSize)
-	w.inverse.SetBits(words)
-	w.quotient.QuoRem(w.product.Mul(&w.s, &w.inverse), c.order, &w.remainder)
-	return w.remainder.BitLen() == 1
-}
-
-// computeSum sets w.sum to (digest/s)·G + (r/s)·Q.
-func (k *key[P, T]) computeSum(w *workspace[P, T], digest []byte) {
+// computeSum sets w.sum to u1·G + u2·Q.
+func (k *key[P, T]) computeSum(w *workspace[P, T], u1, u2 scalar) {
 	c := k.curve
-	w.digest.SetBytes(digest[:min(len(digest), c.byteSize)])
-	c.generator.selectTerms(&w.generatorTerms, c.divideByS(w, &w.digest))
-	keyScalar := c.divideByS(w, &w.r)
+	c.generator.selectTerms(&w.generatorTerms, u1)
 	w.hasSum = false
 	if k.table == nil {
-		c.sumWithoutTable(w, &k.point, keyScalar)
+		c.sumWithoutTable(w, &k.point, u2)
 		return
 	}
-	k.table.selectTerms(&w.keyTerms, keyScalar)
+	k.table.selectTerms(&w.keyTerms, u2)
 	for round := k.table.spacing - 1; round >= 0; round-- {
 		if w.hasSum {
 			c.double(&w.sum, 1)
@@ -231,13 +215,4 @@ func (k *key[P, T]) computeSum(w *workspace[P, T], digest []byte) {
 		c.addTerms(w, k.table, &w.keyTerms, round)
 		c.addTerms(w, c.generator, &w.generatorTerms, round)
 	}
-}
-
-// divideByS returns numerator/s modulo the order.
-func (c *curve[P, T]) divideByS(w *workspace[P, T], numerator *big.Int) scalar {
-	w.quotient.QuoRem(w.product.Mul(numerator, &w.inverse), c.order, &w.remainder)
-	if w.remainder.Bit(0) == 1 {
-		return newScalar(&w.remainder, false)
-	}
-	return newScalar(w.remainder.Sub(c.order, &w.remainder), true)
 }

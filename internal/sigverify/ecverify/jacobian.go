@@ -24,28 +24,27 @@ func newJacobianArithmetic[E adx.Element, P nistPoint[P]](standard elliptic.Curv
 	}}
 	for index, power := range []*E{&c.one, &c.rSquared, &c.rCubed} {
 		value := new(big.Int).Lsh(big.NewInt(1), uint((index+1)*c.prime.BitLen()))
-		*power = convertElement[E](value.Mod(value, c.prime))
+		*power = decodeElement[E](value.Mod(value, c.prime).Bytes())
 	}
 	return c
 }
 
-func decodeElement[E adx.Element](encoded []byte) (element E) {
+// convertElement requires that value fits.
+func convertElement[E adx.Element](value integer) (element E) {
 	for index := range len(element) {
-		element[index] = binary.BigEndian.Uint64(encoded[len(encoded)-8*(index+1):])
+		element[index] = value[index]
 	}
 	return element
 }
 
-func convertElement[E adx.Element](value *big.Int) E {
-	var encoded [maxByteSize]byte
-	return decodeElement[E](value.FillBytes(encoded[:]))
-}
+func decodeElement[E adx.Element](encoded []byte) E { return convertElement[E](decodeInteger(encoded)) }
 
 func (c *jacobianArithmetic[E]) parsePoint(point *adx.Point[E], encoded []byte) error {
 	if err := c.checkOnCurve(encoded); err != nil { // It also rejects coordinates that are not below the prime.
 		return err
 	}
-	*point = adx.Point[E]{X: decodeElement[E](encoded[:1+len(encoded)/2]), Y: decodeElement[E](encoded), Z: c.one}
+	size := len(encoded) / 2
+	*point = adx.Point[E]{X: decodeElement[E](encoded[1 : 1+size]), Y: decodeElement[E](encoded[1+size:]), Z: c.one}
 	c.Multiply(&point.X, &point.X, &c.rSquared)
 	c.Multiply(&point.Y, &point.Y, &c.rSquared)
 	return nil
@@ -86,7 +85,7 @@ func (c *jacobianArithmetic[E]) invert(element *E) {
 	for index := len(*element) - 1; index >= 0; index-- {
 		encoded = binary.BigEndian.AppendUint64(encoded, (*element)[index])
 	}
-	*element = convertElement[E](new(big.Int).ModInverse(new(big.Int).SetBytes(encoded), c.prime))
+	*element = decodeElement[E](new(big.Int).ModInverse(new(big.Int).SetBytes(encoded), c.prime).Bytes())
 	c.Multiply(element, element, &c.rCubed)
 }
 
@@ -108,7 +107,7 @@ func (c *jacobianArithmetic[E]) addEntry(point *adx.Point[E], entry *adx.AffineP
 func (c *jacobianArithmetic[E]) isInfinity(point *adx.Point[E]) bool { return point.Z == c.zero }
 
 // hasX compares X with x·Z², which needs no inversion. It uses Y for the latter.
-func (c *jacobianArithmetic[E]) hasX(point *adx.Point[E], x *big.Int) bool {
+func (c *jacobianArithmetic[E]) hasX(point *adx.Point[E], x integer) bool {
 	point.Y = convertElement[E](x)
 	for _, factor := range [...]*E{&c.rSquared, &point.Z, &point.Z} {
 		c.Multiply(&point.Y, &point.Y, factor)

@@ -1,10 +1,5 @@
 package ecverify
 
-import (
-	"encoding/binary"
-	"math/big"
-)
-
 // scalarWordCount holds 384 bits, the bits by which a comb or a window may extend past them, and a word for getBits.
 const scalarWordCount = 8
 
@@ -13,16 +8,6 @@ const scalarWordCount = 8
 type scalar struct {
 	magnitude [scalarWordCount]uint64 // least significant word first
 	negative  bool
-}
-
-func newScalar(magnitude *big.Int, negative bool) scalar {
-	result := scalar{negative: negative}
-	var encoded [8 * scalarWordCount]byte
-	magnitude.FillBytes(encoded[:])
-	for index := range result.magnitude {
-		result.magnitude[index] = binary.BigEndian.Uint64(encoded[len(encoded)-8*(index+1):])
-	}
-	return result
 }
 
 // getBits returns the 64 bits from position on.
