@@ -54,7 +54,8 @@ func (r *Router) Reload(shards []rpc.Caller, readers, sequencer rpc.Caller, othe
 
 // Monitor probes the routes until ctx ends. The first Reload must precede it.
 func (r *Router) Monitor(ctx context.Context) {
-	for timeutil.Sleep(ctx, probeInterval) == nil {
+	// All frontends probe at the same instants, so that an idle shard confirms their reads together.
+	for timeutil.Sleep(ctx, timeutil.UntilMultiple(time.Duration(time.Now().UnixNano()), probeInterval)) == nil {
 		current := r.table.Load()
 		for _, route := range append([]*Route{&r.Readers, &r.Sequencer}, current.routes...) {
 			if !route.isProbing.Swap(true) {
