@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"heliotrope.example/mtca/internal/der"
 )
 
 // derAlgorithmMTCProof is the AlgorithmIdentifier of id-alg-mtcProof,
@@ -68,16 +70,16 @@ func appendCertificatePrefix(dst, entry, publicKeyInfo []byte, serial Serial, pr
 		len(fields.issuer) + len(fields.validity) + len(fields.subject) + len(publicKeyInfo) + len(fields.trailer)
 	signatureLength := 1 + proof.getPrefixSize() + cosignaturesSize
 
-	dst = appendHeader(dst, asn1.SEQUENCE, getElementSize(tbsLength)+len(derAlgorithmMTCProof)+getElementSize(signatureLength))
-	dst = appendHeader(dst, asn1.SEQUENCE, tbsLength)
+	dst = der.AppendHeader(dst, asn1.SEQUENCE, getElementSize(tbsLength)+len(derAlgorithmMTCProof)+getElementSize(signatureLength))
+	dst = der.AppendHeader(dst, asn1.SEQUENCE, tbsLength)
 	dst = append(dst, fields.version...)
-	dst = appendUint(appendHeader(dst, asn1.INTEGER, serialLength), uint64(serial), serialLength)
+	dst = appendUint(der.AppendHeader(dst, asn1.INTEGER, serialLength), uint64(serial), serialLength)
 	dst = append(dst, derAlgorithmMTCProof...)
 	dst = fields.appendNamesAndValidity(dst)
 	dst = append(dst, publicKeyInfo...)
 	dst = append(dst, fields.trailer...)
 	dst = append(dst, derAlgorithmMTCProof...)
-	dst = append(appendHeader(dst, asn1.BIT_STRING, signatureLength), 0) // no unused bits
+	dst = append(der.AppendHeader(dst, asn1.BIT_STRING, signatureLength), 0) // no unused bits
 	return proof.appendPrefix(dst, cosignaturesSize), nil
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"heliotrope.example/mtca/internal/der"
 )
 
 // The encoders of entries and certificates append DER directly, because
@@ -33,17 +35,8 @@ func getElementSize(length int) int {
 	return 2 + (bits.Len(uint(length))+7)/8 + length
 }
 
-// appendHeader appends the identifier and length octets of a DER element.
-func appendHeader(dst []byte, tag asn1.Tag, length int) []byte {
-	if length < 0x80 {
-		return append(dst, byte(tag), byte(length))
-	}
-	octetCount := (bits.Len(uint(length)) + 7) / 8
-	return appendUint(append(dst, byte(tag), 0x80|byte(octetCount)), uint64(length), octetCount)
-}
-
 func appendElement(dst []byte, tag asn1.Tag, contents []byte) []byte {
-	return append(appendHeader(dst, tag, len(contents)), contents...)
+	return append(der.AppendHeader(dst, tag, len(contents)), contents...)
 }
 
 // appendUint appends value as a big-endian integer of octetCount bytes.
@@ -67,7 +60,7 @@ func appendTime(dst []byte, t time.Time) []byte {
 	if year := t.Year(); year < 1950 || year > 2049 {
 		tag, layout = asn1.GeneralizedTime, "20060102150405Z"
 	}
-	return t.AppendFormat(appendHeader(dst, tag, len(layout)), layout)
+	return t.AppendFormat(der.AppendHeader(dst, tag, len(layout)), layout)
 }
 
 // parseValidity decodes a Validity element.

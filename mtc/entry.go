@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"heliotrope.example/mtca/internal/der"
 )
 
 // MaxEntrySize is the limit on the size of a log entry (Section 5.2.1).
@@ -70,7 +72,7 @@ func (e *TBSEntry) Marshal() ([]byte, error) {
 	entry = append(entry, e.Issuer...)
 	entry = appendValidity(entry, e.NotBefore, e.NotAfter)
 	if entry = append(entry, e.Subject...); len(e.Subject) == 0 {
-		entry = appendHeader(entry, asn1.SEQUENCE, 0)
+		entry = der.AppendHeader(entry, asn1.SEQUENCE, 0)
 	}
 	entry = append(entry, e.PublicKeyAlgorithm...)
 	entry = appendElement(entry, asn1.OCTET_STRING, e.PublicKeyInfoHash[:])

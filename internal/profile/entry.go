@@ -5,10 +5,10 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/der"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -52,9 +52,7 @@ func (p *Policy) BuildEntry(profileName string, identifiers []acme.Identifier, p
 	if err := fields.SetPublicKey(publicKeyInfo); err != nil {
 		return nil, err
 	}
-	if fields.Extensions, err = p.marshalExtensions(identifiers, fields.NotAfter); err != nil {
-		return nil, err
-	}
+	fields.Extensions = p.marshalExtensions(identifiers, fields.NotAfter)
 	entry, err := fields.Marshal()
 	if err != nil {
 		return nil, err
@@ -65,75 +63,47 @@ func (p *Policy) BuildEntry(profileName string, identifiers []acme.Identifier, p
 	return entry, nil
 }
 
-func (p *Policy) marshalExtensions(identifiers []acme.Identifier, notAfter time.Time) ([]byte, error) {
+func (p *Policy) marshalExtensions(identifiers []acme.Identifier, notAfter time.Time) []byte {
 	const typicalSize = 384
-	builder := cryptobyte.NewBuilder(make([]byte, 0, typicalSize))
-	builder.AddASN1(asn1.SEQUENCE, func(extensions *cryptobyte.Builder) {
-		extensions.AddBytes(p.constantExtensions)
-		if p.config.CRLURL != nil {
-			addExtension(extensions, oidCRLDistributionPoints, false, func(value *cryptobyte.Builder) {
-				addNested(value, p.config.CRLURL(notAfter), asn1.SEQUENCE, asn1.SEQUENCE, tagDistributionPoint, tagFullName, tagURI)
-			})
+	extensions := append(make([]byte, 0, typicalSize), p.constantExtensions...)
+	value := make([]byte, 0, typicalSize)
+	if p.config.CRLURL != nil {
+		value = der.AppendNested(value, p.config.CRLURL(notAfter), asn1.SEQUENCE, asn1.SEQUENCE, tagDistributionPoint, tagFullName, tagURI)
+		extensions = appendExtension(extensions, oidCRLDistributionPoints, false, value)
+	}
+	value = value[:0]
+	for _, identifier := range identifiers {
+		if identifier.Type == acme.IdentifierIP {
+			value = der.AppendNested(value, string(netip.MustParseAddr(identifier.Value).AsSlice()), tagIPAddress)
+		} else {
+			value = der.AppendNested(value, identifier.Value, tagDNSName)
 		}
-		// The extension is critical because the subject is empty (RFC 5280, Section 4.2.1.6).
-		addExtension(extensions, oidSubjectAltName, true, func(value *cryptobyte.Builder) {
-			value.AddASN1(asn1.SEQUENCE, func(names *cryptobyte.Builder) {
-				for _, identifier := range identifiers {
-					if identifier.Type == acme.IdentifierIP {
-						addNested(names, string(netip.MustParseAddr(identifier.Value).AsSlice()), tagIPAddress)
-					} else {
-						addNested(names, identifier.Value, tagDNSName)
-					}
-				}
-			})
-		})
-	})
-	return builder.Bytes()
+	}
+	// The extension is critical because the subject is empty (RFC 5280, Section 4.2.1.6).
+	extensions = appendExtension(extensions, oidSubjectAltName, true, der.Wrap(value, 0, asn1.SEQUENCE))
+	return der.Wrap(extensions, 0, asn1.SEQUENCE)
 }
 
-func marshalConstantExtensions(config *Config) []byte {
-	var extensions cryptobyte.Builder
-	addExtension(&extensions, oidKeyUsage, true, func(value *cryptobyte.Builder) {
-		addNested(value, "\x07\x80", asn1.BIT_STRING) // digitalSignature; 7 unused bits
-	})
-	addExtension(&extensions, oidExtendedKeyUsage, false, func(value *cryptobyte.Builder) {
-		addNested(value, oidServerAuth, asn1.SEQUENCE, asn1.OBJECT_IDENTIFIER)
-	})
-	addExtension(&extensions, oidCertificatePolicies, false, func(value *cryptobyte.Builder) {
-		addNested(value, oidDomainValidated, asn1.SEQUENCE, asn1.SEQUENCE, asn1.OBJECT_IDENTIFIER)
-	})
+func marshalConstantExtensions(config *Config) (extensions []byte) {
+	extensions = appendExtension(extensions, oidKeyUsage, true, der.AppendNested(nil, "\x07\x80", asn1.BIT_STRING)) // digitalSignature; 7 unused bits
+	extensions = appendExtension(extensions, oidExtendedKeyUsage, false, der.AppendNested(nil, oidServerAuth, asn1.SEQUENCE, asn1.OBJECT_IDENTIFIER))
+	extensions = appendExtension(extensions, oidCertificatePolicies, false,
+		der.AppendNested(nil, oidDomainValidated, asn1.SEQUENCE, asn1.SEQUENCE, asn1.OBJECT_IDENTIFIER))
 	// The binary CA ID is the CA certificate's subject key identifier. Clients need it for ARI.
-	addExtension(&extensions, oidAuthorityKeyID, false, func(value *cryptobyte.Builder) {
-		addNested(value, string(config.CAID), asn1.SEQUENCE, tagKeyIdentifier)
-	})
+	extensions = appendExtension(extensions, oidAuthorityKeyID, false, der.AppendNested(nil, string(config.CAID), asn1.SEQUENCE, tagKeyIdentifier))
 	if config.CACertificateURL != "" {
-		addExtension(&extensions, oidAuthorityInfoAccess, false, func(value *cryptobyte.Builder) {
-			value.AddASN1(asn1.SEQUENCE, func(descriptions *cryptobyte.Builder) {
-				descriptions.AddASN1(asn1.SEQUENCE, func(description *cryptobyte.Builder) {
-					addNested(description, oidCAIssuers, asn1.OBJECT_IDENTIFIER)
-					addNested(description, config.CACertificateURL, tagURI)
-				})
-			})
-		})
+		description := der.AppendNested(der.AppendNested(nil, oidCAIssuers, asn1.OBJECT_IDENTIFIER), config.CACertificateURL, tagURI)
+		extensions = appendExtension(extensions, oidAuthorityInfoAccess, false, der.Wrap(description, 0, asn1.SEQUENCE, asn1.SEQUENCE))
 	}
-	return extensions.BytesOrPanic()
+	return extensions
 }
 
-func addExtension(extensions *cryptobyte.Builder, oid string, critical bool, addValue cryptobyte.BuilderContinuation) {
-	extensions.AddASN1(asn1.SEQUENCE, func(extension *cryptobyte.Builder) {
-		addNested(extension, oid, asn1.OBJECT_IDENTIFIER)
-		if critical {
-			extension.AddASN1Boolean(true)
-		}
-		extension.AddASN1(asn1.OCTET_STRING, addValue)
-	})
-}
-
-// addNested adds contents inside one element for each of tags, the outermost first.
-func addNested(builder *cryptobyte.Builder, contents string, tags ...asn1.Tag) {
-	if len(tags) == 0 {
-		builder.AddBytes([]byte(contents))
-		return
+func appendExtension(dst []byte, oid string, critical bool, value []byte) []byte {
+	start := len(dst)
+	dst = der.AppendNested(dst, oid, asn1.OBJECT_IDENTIFIER)
+	if critical {
+		dst = der.AppendNested(dst, "\xff", asn1.BOOLEAN)
 	}
-	builder.AddASN1(tags[0], func(inner *cryptobyte.Builder) { addNested(inner, contents, tags[1:]...) })
+	dst = der.Wrap(append(dst, value...), len(dst), asn1.OCTET_STRING)
+	return der.Wrap(dst, start, asn1.SEQUENCE)
 }
