@@ -267,6 +267,21 @@ func TestRestartsChangeNoResult(t *testing.T) {
 	}
 }
 
+func TestRefundsDeleteARecordThatWasOverwrittenAfterAFlush(t *testing.T) {
+	f, demand := newFixture(t), shardapi.Demand{Key: 1, Count: 100, Period: 10 * time.Second, Action: shardapi.ActionCharge}
+	for range 12 {
+		f.apply(0, 0, demand)
+	}
+	testutil.RequireNoError(t, f.buffer.Flush())
+	f.apply(0, 0, demand) // It expires in the same second.
+	for range 13 {
+		f.write(func(batch *writebuffer.Buffer) { f.table.Decrement(batch, demand.Key) })
+	}
+	if testutil.RequireNoError(t, f.buffer.Flush()); f.countStoredRecords() != 0 {
+		t.Errorf("%d records are stored, expected none", f.countStoredRecords())
+	}
+}
+
 func TestLargeTableIsLoadedWhole(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(4, 4))
 	var keys []uint64
