@@ -113,6 +113,7 @@ func TestNamesThatPassedTheDomainLimitByARevocationAreNoRenewal(t *testing.T) {
 
 	node.changeSettings(withStatus(openWindow))
 	third := node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(second, names...))))
+	third = node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(third, names...))))
 	checkProblem(t, node.postOrder(owner, newOrderRequest(names...)), acme.RateLimited)
 
 	// The first replacement that the domain has room for is charged, and makes the names a renewal.

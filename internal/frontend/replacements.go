@@ -83,9 +83,10 @@ func (f *Frontend) checkReplacedRecord(e *exchange, order *shardapi.Order, recor
 		if exists, err := f.loadEntry(record, e.getTimeout()); !exists {
 			return replaced, cmp.Or[error](err, newNotFound("certificate "+order.Replaces))
 		}
-		return replaced, order.CheckReplaced(order.Account, record.Encoded)
+		_, err := order.CheckReplaced(order.Account, record.Encoded)
+		return replaced, err
 	}
-	if err := order.CheckReplaced(issuance.Account, issuance.Entry); err != nil {
+	if _, err := order.CheckReplaced(issuance.Account, issuance.Entry); err != nil {
 		return replaced, err
 	}
 	now := f.config.Clock.Now()

@@ -131,11 +131,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 	request.Limits, request.LacksEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
 	now, started := s.loop.Now(), s.state.GetMetadata().Layout
 	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) error {
-		precedent, err := s.state.FindPrecedent(reader, order.Account, order.Identifiers, now)
-		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
-		if err == nil {
-			err = state.ConfirmPredecessor(reader, request)
-		}
+		err := s.state.ReadHistory(reader, request, now)
 		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
 		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID

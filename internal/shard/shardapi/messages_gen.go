@@ -2121,7 +2121,7 @@ func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsNull)
 	o = msgp.AppendBool(o, z.HasPassedLimit)
 	o = msgp.AppendBytes(o, (z.AccountKeyHash)[:])
-	o = msgp.AppendBool(o, z.IsRequested)
+	o = msgp.AppendBool(o, z.HasUnchargedNames)
 	return
 }
 
@@ -2281,9 +2281,9 @@ func (z *Issuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsRequested, bts, err = msgp.ReadBoolBytes(bts)
+		z.HasUnchargedNames, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsRequested")
+			err = msgp.WrapError(err, "HasUnchargedNames")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

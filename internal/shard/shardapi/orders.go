@@ -277,8 +277,8 @@ type Issuance struct {
 	HasPassedLimit bool
 	// AccountKeyHash is passed on as sequencerapi.RunEntry.AccountKeyHash.
 	AccountKeyHash mtc.Hash
-	// IsRequested marks a replacement that has used ExemptionRequested. One without a precedent does so only after a refusal.
-	IsRequested bool
+	// HasUnchargedNames marks a replacement without a precedent that has used ExemptionRequested, after a refusal.
+	HasUnchargedNames bool
 }
 
 // HasExpired reports whether the certificate has expired at now.

@@ -18,15 +18,15 @@ type Predecessor struct {
 }
 
 // CheckReplaced returns an error unless o may replace the certificate with entry that owner has obtained (RFC 9773, Section 5).
-func (o *Order) CheckReplaced(owner AccountID, entry []byte) error {
+func (o *Order) CheckReplaced(owner AccountID, entry []byte) (hasSameNames bool, err error) {
 	if owner != o.Account {
-		return acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
+		return false, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
 	}
 	identifiers, err := ListEntryIdentifiers(entry)
 	if err == nil && !slices.ContainsFunc(identifiers, func(old acme.Identifier) bool { return slices.Contains(o.Identifiers, old) }) {
-		return acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
+		err = acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
 	}
-	return err
+	return slices.Equal(identifiers, o.Identifiers), err
 }
 
 // CanClaimAtCreation reports whether the command that creates o can also make it the replacement of the order replaced, which

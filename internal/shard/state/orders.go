@@ -188,7 +188,7 @@ func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 		if next.Position, err = s.appendIssuance(batch, issuance); err != nil {
 			return err
 		}
-		if err := s.recordPrecedent(batch, now, &current.Order, issuance.HasPassedLimit || issuance.IsRequested); err != nil {
+		if err := s.recordPrecedent(batch, now, &current.Order, issuance); err != nil {
 			return err
 		}
 	}

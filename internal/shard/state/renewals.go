@@ -14,19 +14,23 @@ import (
 // the other shards know, and whether the certificate in "replaces" is due.
 
 // recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
-// isExempt means that it has used the exemption of a due replacement.
-func (s *State) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, isExempt bool) error {
+func (s *State) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, issuance *shardapi.Issuance) error {
 	for _, key := range order.AttemptKeys {
 		s.counters.Decrement(batch, key)
 	}
 	switch {
-	case isExempt && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
+	case mayLackPrecedent(issuance) && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
 		return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
 	}
 	hash := hashIdentifiers(kindNameSet, shardapi.AccountID{}, order.Identifiers...)
 	return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
+}
+
+// mayLackPrecedent reports whether the certificate has passed a limit, so that its names are a precedent only if they were one before.
+func mayLackPrecedent(issuance *shardapi.Issuance) bool {
+	return issuance.HasPassedLimit || issuance.HasUnchargedNames
 }
 
 // FindPrecedent reports who has finalized an order for exactly identifiers within MaxRecordAge. It may run off the loop.
@@ -49,18 +53,28 @@ func (s *State) FindPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 	return shardapi.PrecedentSameAccount, nil
 }
 
-// ConfirmPredecessor sets request.Replaced if request.Order may replace request.Predecessor. It may run off the loop, because an
-// issuance record never changes its entry, account or order. The frontend has read from the log that the entry is not null.
-func ConfirmPredecessor(reader writebuffer.Reader, request *shardapi.CreateOrderRequest) error {
-	if request.Predecessor == nil {
-		return nil
-	}
-	request.Replaced = nil
-	issuance, err := GetIssuance(reader, request.Predecessor.Position)
-	if issuance != nil && !issuance.IsNull && readerapi.SummarizeEntry(issuance.Entry) == request.Predecessor.Entry &&
-		request.Order.CheckReplaced(issuance.Account, issuance.Entry) == nil && request.Order.CanClaimAtCreation(issuance.Order) {
+// ReadHistory raises request.Limits.Precedent to what this shard knows, and sets request.Replaced if request.Order may replace
+// request.Predecessor. It may run off the loop, because an issuance record never changes its entry, account or order.
+func (s *State) ReadHistory(reader writebuffer.Reader, request *shardapi.CreateOrderRequest, now time.Time) error {
+	order := &request.Order
+	if request.Predecessor != nil {
+		request.Replaced = nil
+		issuance, err := GetIssuance(reader, request.Predecessor.Position)
+		if issuance == nil || issuance.IsNull || readerapi.SummarizeEntry(issuance.Entry) != request.Predecessor.Entry {
+			return err
+		}
+		hasSameNames, problem := order.CheckReplaced(issuance.Account, issuance.Entry)
+		if problem != nil || !order.CanClaimAtCreation(issuance.Order) {
+			return nil //nolint:nilerr // The frontend repeats the checks, and reports the problem.
+		}
 		request.Replaced = &issuance.Order
+		if hasSameNames && !mayLackPrecedent(issuance) { // CanClaimAtCreation has shown that it is recent.
+			request.Limits.Precedent = shardapi.PrecedentSameAccount
+			return nil
+		}
 	}
+	precedent, err := s.FindPrecedent(reader, order.Account, order.Identifiers, now)
+	request.Limits.Precedent = max(request.Limits.Precedent, precedent)
 	return err
 }
 
