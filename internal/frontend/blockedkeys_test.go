@@ -128,7 +128,7 @@ func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 		status.Location.Found = true
 		return status
 	})
-	readerapi.GetEntry.Handle(mux, func(_ *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
+	readerapi.GetEntry.Handle(mux, func(_ *readerapi.EntryRequest, reply func(*readerapi.EntryReport, error)) {
 		reply(nil, rpc.ErrRejected)
 	})
 	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) (reply shardapi.IssuanceReply) {

@@ -21,7 +21,7 @@ import (
 func withStatus(change func(*readerapi.SerialStatus)) func(*Settings) {
 	return func(settings *Settings) {
 		log, mux := settings.Readers, rpc.NewMux()
-		answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+		answerWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
 			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
 		})
 		answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {

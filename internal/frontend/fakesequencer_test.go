@@ -42,7 +42,7 @@ func newFakeSequencer() *rpc.Mux {
 		location := sequencerapi.Location{Found: true, Shard: request.Serial.LogNumber() - 1, Sequence: request.Serial.Index()}
 		return readerapi.SerialStatus{Location: location, Entry: readerapi.SummarizeEntry(entries[location.Shard][location.Sequence].Entry)}
 	})
-	answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+	answerWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
 		mutex.Lock()
 		defer mutex.Unlock()
 		return readerapi.EntryReport{Entry: entries[request.Serial.LogNumber()-1][request.Serial.Index()].Entry}

@@ -69,7 +69,7 @@ func (f *Frontend) fetchRecord(serial mtc.Serial, timeout time.Duration) (*issua
 	}
 	record := &issuanceRecord{Serial: serial, Status: status}
 	if !status.Entry.IsKnown() {
-		if exists, err := f.loadEntry(record, time.Until(deadline)); !exists {
+		if exists, err := f.loadEntry(record, nil, time.Until(deadline)); !exists {
 			return nil, err
 		}
 	}
@@ -77,7 +77,7 @@ func (f *Frontend) fetchRecord(serial mtc.Serial, timeout time.Duration) (*issua
 }
 
 // fetchLoggedRecord is fetchRecord with a current status, followed by loadEntry.
-func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, expectedEntry []byte, timeout time.Duration) (*issuanceRecord, error) {
 	deadline := time.Now().Add(timeout)
 	record, err := f.fetchRecord(serial, timeout)
 	if record == nil {
@@ -86,20 +86,20 @@ func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (
 	if record.Status.IsStale {
 		return nil, errStaleStatus
 	}
-	if exists, err := f.loadEntry(record, time.Until(deadline)); !exists {
+	if exists, err := f.loadEntry(record, expectedEntry, time.Until(deadline)); !exists {
 		return nil, err
 	}
 	return record, nil
 }
 
 // loadEntry reports whether record has a certificate's entry afterwards. It takes the entry from the log, which a
-// shard's restore does not affect, and asks the shard only if the reader lacks it.
-func (f *Frontend) loadEntry(record *issuanceRecord, timeout time.Duration) (exists bool, err error) {
+// shard's restore does not affect, and asks the shard only if the reader lacks it. expected is as in readerapi.EntryRequest.
+func (f *Frontend) loadEntry(record *issuanceRecord, expected []byte, timeout time.Duration) (exists bool, err error) {
 	if record.Entry != nil {
 		return true, nil
 	}
 	deadline := time.Now().Add(timeout)
-	report, err := readerapi.GetEntry.Call(f.settings.Load().Readers, &readerapi.SerialRequest{Serial: record.Serial}, timeout)
+	report, err := readerapi.GetEntry.Call(f.settings.Load().Readers, &readerapi.EntryRequest{Serial: record.Serial, Expected: expected}, timeout)
 	isPruned := errors.Is(err, rpc.ErrRejected)
 	switch {
 	case err != nil && !isPruned:
@@ -165,7 +165,7 @@ func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) e
 // fetchIssuance is fetchLoggedRecord followed by loadIssuance.
 func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
 	deadline := time.Now().Add(timeout)
-	record, err := f.fetchLoggedRecord(serial, timeout)
+	record, err := f.fetchLoggedRecord(serial, nil, timeout)
 	if record == nil || err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 		status.Location.Found = true
 		return status
 	})
-	answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+	answerWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
 		return readerapi.EntryReport{Entry: logged[request.Serial.Index()]}
 	})
 	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {
@@ -51,7 +51,7 @@ func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
 		status.Location.Found = true
 		return status
 	})
-	readerapi.GetEntry.Handle(mux, func(request *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
+	readerapi.GetEntry.Handle(mux, func(request *readerapi.EntryRequest, reply func(*readerapi.EntryReport, error)) {
 		if request.Serial.Index() == 0 {
 			reply(nil, rpc.ErrRejected) // It is pruned.
 		} else {

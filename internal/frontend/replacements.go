@@ -80,7 +80,7 @@ func (f *Frontend) checkReplacedRecord(e *exchange, order *shardapi.Order, recor
 	}
 	issuance := record.Issuance
 	if issuance == nil {
-		if exists, err := f.loadEntry(record, e.getTimeout()); !exists {
+		if exists, err := f.loadEntry(record, nil, e.getTimeout()); !exists {
 			return replaced, cmp.Or[error](err, newNotFound("certificate "+order.Replaces))
 		}
 		_, err := order.CheckReplaced(order.Account, record.Encoded)

@@ -46,7 +46,7 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	blockKey := request.Reason == sequencerapi.ReasonKeyCompromise && e.account == nil
 	settings := f.settings.Load()
 	reply, err := sequencerapi.Revoke.Call(settings.Sequencer, &sequencerapi.RevokeRequest{
-		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(),
+		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(), ExpectedEntry: record.Encoded,
 	}, e.getTimeout())
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "not a certificate of this CA: %.300s", err.Error())
 	}
-	record, err := f.fetchLoggedRecord(certificate.Serial, e.getTimeout())
+	record, err := f.fetchLoggedRecord(certificate.Serial, certificate.Entry, e.getTimeout())
 	switch {
 	case err != nil:
 		return nil, err

@@ -190,6 +190,22 @@ func (s *Store) Close() error {
 	return err
 }
 
+// ReadEntry returns the entry at index. If that is expected, which may be nil, it reads one leaf hash instead of a bundle.
+func (l *Log) ReadEntry(index uint64, expected []byte) ([]byte, error) {
+	if len(expected) > 0 {
+		if hash, err := l.Tiles.ReadHash(0, index); err != nil {
+			return nil, err
+		} else if hash == mtc.HashLeaf(expected) {
+			return expected, nil
+		}
+	}
+	entries, err := l.Tiles.ReadEntries(index, index+1)
+	if err != nil {
+		return nil, err
+	}
+	return entries[0], nil
+}
+
 // VerifyRoot checks the root of the first size entries. A mismatch is tilestore.ErrConflict.
 func (l *Log) VerifyRoot(size uint64, expected mtc.Hash) error {
 	return l.verifySubtree(mtc.Subtree{End: size}, expected)

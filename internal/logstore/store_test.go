@@ -377,3 +377,17 @@ func TestCopyReplacesRecordsWithOtherBoundaries(t *testing.T) {
 		}
 	}
 }
+
+func TestReadEntryReturnsTheLoggedEntryWhateverIsExpected(t *testing.T) {
+	store, log := openStore(t, vfs.NewMem())
+	extendLog(t, log, "entry", 300)
+	testutil.RequireNoError(t, store.Sync())
+	for _, index := range []uint64{7, 599} { // in a sealed segment, and in memory
+		logged := fmt.Append(nil, "entry", index)
+		for _, expected := range [][]byte{nil, logged, fmt.Append(nil, "entry", index-1)} {
+			if entry := testutil.Must(log.ReadEntry(index, expected)); !bytes.Equal(entry, logged) {
+				t.Errorf("with %q expected, entry %d is %q", expected, index, entry)
+			}
+		}
+	}
+}

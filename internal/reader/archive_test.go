@@ -28,7 +28,7 @@ func TestReadsOfASilentArchiveDelayNoLocalRead(t *testing.T) {
 	caller := cluster.Dial(rpc.RoleFrontend, reader)
 	for range 2 * runtime.GOMAXPROCS(0) {
 		readerapi.Prove.Go(caller, archived, sequencertest.Timeout, func(*readerapi.ProveReply, error) {})
-		readerapi.GetEntry.Go(caller, archived, sequencertest.Timeout, func(*readerapi.EntryReport, error) {})
+		readerapi.GetEntry.Go(caller, &readerapi.EntryRequest{Serial: archived.Serial}, sequencertest.Timeout, func(*readerapi.EntryReport, error) {})
 	}
 	cluster.WaitUntil("the reader reads the archive", func() bool { return archive.CountRequests() > requestCount })
 	local := &readerapi.SerialRequest{Serial: shard.Issue(1)[0].Serial}

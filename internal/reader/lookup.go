@@ -51,7 +51,7 @@ func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*read
 	})
 }
 
-func (r *Reader) handleGetEntry(request *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
+func (r *Reader) handleGetEntry(request *readerapi.EntryRequest, reply func(*readerapi.EntryReport, error)) {
 	switch v, serial := r.view.Load(), request.Serial; {
 	case !v.ready:
 		reply(nil, errCatchingUp)
@@ -59,11 +59,8 @@ func (r *Reader) handleGetEntry(request *readerapi.SerialRequest, reply func(*re
 		reply(&readerapi.EntryReport{}, nil)
 	default:
 		enqueueRead(r.selectQueue(r.lookupJobs, v.isArchived(serial)), reply, func() (*readerapi.EntryReport, error) {
-			entries, err := v.logs[serial.LogNumber()-1].Tiles.ReadEntries(serial.Index(), serial.Index()+1)
-			if err != nil {
-				return nil, err
-			}
-			return &readerapi.EntryReport{Entry: entries[0]}, nil
+			entry, err := v.logs[serial.LogNumber()-1].ReadEntry(serial.Index(), request.Expected)
+			return &readerapi.EntryReport{Entry: entry}, err
 		})
 	}
 }

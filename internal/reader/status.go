@@ -110,9 +110,9 @@ func (r *Reader) readSummary(v *view, serial mtc.Serial, isRevoked bool) (summar
 		return stored, nil
 	}
 	if !v.isArchived(serial) || v.hasOverlappingWindows(serial) {
-		entries, err := log.Tiles.ReadEntries(index, index+1)
+		entry, err := log.ReadEntry(index, nil)
 		if err == nil {
-			summary.Entry = readerapi.SummarizeEntry(entries[0])
+			summary.Entry = readerapi.SummarizeEntry(entry)
 		} else if !isRevoked && !errors.Is(err, tilestore.ErrPruned) {
 			return summary, err
 		}

@@ -42,9 +42,9 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 		return
 	}
 	log := l.machine.store.GetLog(logNumber)
-	var entries [][]byte
+	var entry []byte
 	var err error
-	l.loop.Go(func() { entries, err = log.Tiles.ReadEntries(index, index+1) }, func() {
+	l.loop.Go(func() { entry, err = log.ReadEntry(index, request.ExpectedEntry) }, func() {
 		if errors.Is(err, tilestore.ErrPruned) {
 			reply(nil, newRejection("%s has expired and is pruned", request.Serial.Describe()))
 		} else if err != nil {
@@ -52,7 +52,7 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 		} else if !l.isActive() {
 			reply(nil, l.newNotLeaderError())
 		} else {
-			l.revokeEntry(request, entries[0], reply)
+			l.revokeEntry(request, entry, reply)
 		}
 	})
 }

@@ -60,7 +60,7 @@ func TestStaleReaderServesOnlyRevocationsAndSignedData(t *testing.T) {
 	if status, err := readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: orders[0].Serial}, sequencertest.Timeout); err != nil || !status.Revoked {
 		t.Errorf("the revoked certificate has status %+v and error %v", status, err)
 	}
-	if report, err := readerapi.GetEntry.Call(caller, &readerapi.SerialRequest{Serial: orders[0].Serial}, sequencertest.Timeout); err != nil || len(report.Entry) == 0 {
+	if report, err := readerapi.GetEntry.Call(caller, &readerapi.EntryRequest{Serial: orders[0].Serial}, sequencertest.Timeout); err != nil || len(report.Entry) == 0 {
 		t.Errorf("without the sequencer, the entry has the report %+v and the error %v", report, err)
 	}
 	for _, path := range []string{"/crl/0.crl", "/1/checkpoint", "/1/revocations"} {

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple subtree ProveReply LandmarkProof StatusRequest SerialStatus BlockedKeysRequest BlockedKeys
-//msgp:vartuple EntryReport Landmarks PublishedState
+//msgp:vartuple EntryRequest EntryReport Landmarks PublishedState
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 //msgp:replace mtc.Subtree with:subtree
@@ -44,7 +44,7 @@ var (
 	// LookUp returns an entry with its proofs, for the status page. It returns rpc.ErrRejected for a pruned entry.
 	LookUp = rpc.NewMethod[SerialRequest, EntryReport](306, "reader.LookUp", rpc.ListStatusRoles()...)
 	// GetEntry is LookUp with only EntryReport.Entry. It neither waits nor calls the sequencer.
-	GetEntry = rpc.NewMethod[SerialRequest, EntryReport](308, "reader.GetEntry", rpc.RoleFrontend)
+	GetEntry = rpc.NewMethod[EntryRequest, EntryReport](308, "reader.GetEntry", rpc.RoleFrontend)
 	// ListLandmarks returns the latest landmarks of the current log, for the status page.
 	ListLandmarks = rpc.NewMethod[rpc.Empty, Landmarks](307, "reader.ListLandmarks", rpc.ListStatusRoles()...)
 	// GetPublishedState lets a restarted reader compare its disk with what a ready one serves.
@@ -123,6 +123,13 @@ type BlockedKeys struct {
 	Next   sequencerapi.EventPosition
 	// AgeNanoseconds is for how long the reader may have missed keys.
 	AgeNanoseconds int64
+}
+
+// EntryRequest names an entry.
+type EntryRequest struct {
+	Serial mtc.Serial
+	// Expected is optional. If the log has it at Serial, the reader reads no bundle.
+	Expected []byte
 }
 
 // EntryReport is all that a reader holds about one entry.

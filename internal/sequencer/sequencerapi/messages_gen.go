@@ -4309,13 +4309,14 @@ func (z RevokeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RevokeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendBool(o, z.BlockKey)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o = msgp.AppendBool(o, z.IsByOperator)
+	o = msgp.AppendBytes(o, z.ExpectedEntry)
 	return
 }
 
@@ -4372,6 +4373,14 @@ func (z *RevokeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpectedEntry, bts, err = msgp.ReadBytesBytes(bts, z.ExpectedEntry)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedEntry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4386,7 +4395,7 @@ func (z *RevokeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExpectedEntry)
 	return
 }
 

@@ -44,6 +44,8 @@ type RevokeRequest struct {
 	RequestID uint64
 	// IsByOperator is false for a request through ACME.
 	IsByOperator bool
+	// ExpectedEntry is optional. If the log has it at Serial, the sequencer reads no bundle.
+	ExpectedEntry []byte
 }
 
 // RevokeReply reports the outcome of a revocation.
