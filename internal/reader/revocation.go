@@ -1,68 +1,14 @@
 package reader
 
 import (
-	"maps"
-	"sync"
-
 	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
-// revocationTable holds the revocations of single unexpired certificates.
-type revocationTable struct {
-	mutex    sync.RWMutex
-	bySerial map[mtc.Serial]revocation
-	// expiredCount counts the revocations that were deleted here, but are still in the event file.
-	expiredCount int
-	expiredLogs  []sequencerapi.LogHead // as of the last deletion
-}
-
-type revocation struct {
-	revokedAt    int64
-	reason       uint8
-	isByOperator bool
-}
-
-func (t *revocationTable) put(added *sequencerapi.Revocation) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.bySerial == nil {
-		t.bySerial = make(map[mtc.Serial]revocation)
-	}
-	t.bySerial[added.Serial] = revocation{added.RevokedAt, uint8(added.Reason), added.IsByOperator}
-}
-
-func (t *revocationTable) get(serial mtc.Serial) (revocation, bool) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	found, isRevoked := t.bySerial[serial]
-	return found, isRevoked
-}
-
-func (t *revocationTable) deleteExpired(logs []sequencerapi.LogHead) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.expiredCount += len(t.bySerial)
-	maps.DeleteFunc(t.bySerial, func(serial mtc.Serial, _ revocation) bool { return isExpired(logs, serial) })
-	t.expiredCount, t.expiredLogs = t.expiredCount-len(t.bySerial), logs
-}
-
 func isExpired(logs []sequencerapi.LogHead, serial mtc.Serial) bool {
 	return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].GetRevocationStart()
-}
-
-// takeExpiredMajority returns the logs of the last deletion if at least half of the stored revocations
-// have expired, and then resets their count.
-func (t *revocationTable) takeExpiredMajority() (logs []sequencerapi.LogHead, isMajority bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.expiredCount == 0 || t.expiredCount < len(t.bySerial) {
-		return nil, false
-	}
-	t.expiredCount = 0
-	return t.expiredLogs, true
 }
 
 // compactEvents removes expired revocations from the event file once they are the majority. After a
