@@ -49,6 +49,13 @@ func (c *Challenge) AppendJSON(text []byte) []byte {
 	return append(appendOptionalList(text, `,"issuerDomainNames":[`, c.IssuerDomainNames), '}')
 }
 
+// AppendJSON appends the encoding of r.
+func (r *RenewalInfo) AppendJSON(text []byte) []byte {
+	text = appendTime(text, `{"suggestedWindow":{"start":`, r.SuggestedWindow.Start)
+	text = append(appendTime(text, `,"end":`, r.SuggestedWindow.End), '}')
+	return append(appendOptionalMember(text, `,"explanationURL":`, r.ExplanationURL), '}')
+}
+
 func appendIdentifiers(text []byte, identifiers []Identifier) []byte {
 	text = append(text, '[')
 	for index, identifier := range identifiers {
@@ -100,6 +107,10 @@ func appendOptionalTime(text []byte, prefix string, value time.Time) []byte {
 	if value.IsZero() {
 		return text
 	}
+	return appendTime(text, prefix, value)
+}
+
+func appendTime(text []byte, prefix string, value time.Time) []byte {
 	return append(value.AppendFormat(append(append(text, prefix...), '"'), time.RFC3339Nano), '"')
 }
 

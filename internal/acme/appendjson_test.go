@@ -33,7 +33,7 @@ func fillValue(value reflect.Value) {
 }
 
 func TestAppendJSONEqualsMarshal(t *testing.T) {
-	for _, object := range []interface{ AppendJSON([]byte) []byte }{new(Order), new(Authorization), new(Challenge)} {
+	for _, object := range []interface{ AppendJSON([]byte) []byte }{new(Order), new(Authorization), new(Challenge), new(RenewalInfo)} {
 		for range 2 { // empty, then filled
 			expected, err := json.Marshal(object)
 			if actual := object.AppendJSON([]byte("prefix")); err != nil || string(actual) != "prefix"+string(expected) {

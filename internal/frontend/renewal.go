@@ -56,7 +56,7 @@ func (f *Frontend) serveRenewalInfo(e *exchange) error {
 		return errStaleStatus
 	}
 	e.response.RetryAfterSeconds = minRenewalPollSeconds + rand.IntN(maxRenewalPollSeconds-minRenewalPollSeconds+1)
-	return e.writeJSON(http.StatusOK, suggestRenewal(record.Serial, record.Status))
+	return e.writeEncoded(http.StatusOK, suggestRenewal(record.Serial, record.Status).AppendJSON(e.response.BorrowBuffer()))
 }
 
 // suggestRenewal places each certificate's window inside a period: the middle third of its

@@ -30,7 +30,7 @@ const (
 )
 
 // SummaryStore is a reader's index from an entry to its Summary, which spares a renewal the entry's bundle and batch record
-// (journal/renewal-summaries.md). It has the full tiles of certified entries that have not expired, all in memory.
+// (journal/renewal-summaries.md). It has the certified entries that have not expired, all in memory.
 //
 // Summaries are derived data. Each complete segment has a file of them, so that a start need not derive them again. The file
 // names the segment's root, and one that is missing, corrupt or of another log is rebuilt. A caller that finds no summary
@@ -49,7 +49,7 @@ type SummaryStore struct {
 }
 
 type summarySlot struct {
-	summary  atomic.Pointer[segmentSummary] // nil without any tile
+	summary  atomic.Pointer[segmentSummary] // nil without any entry
 	readOnce sync.Once                      // of the file; precedes any other change of summary
 }
 
@@ -101,12 +101,11 @@ func (s *SummaryStore) loadSegment(number uint64) *summarySlot {
 // Update deletes the summaries that head has expired, reads all files, and then derives the newest missing summaries, of at most
 // maxSegmentCount segments. It continues after an error, and reports whether that limit has ended it.
 func (s *SummaryStore) Update(ctx context.Context, head *sequencerapi.LogHead, maxSegmentCount int) (isIncomplete bool, err error) {
-	segmentSize, start, end := s.log.Tiles.SegmentSize(), s.getStart(head), head.Size-head.Size%tilestore.TileWidth
+	segmentSize, start, end := s.log.Tiles.SegmentSize(), s.getStart(head), head.Size
 	err = s.deleteBefore(start / segmentSize)
 	var incomplete []uint64
 	for number := start / segmentSize; max(number*segmentSize, start) < end && ctx.Err() == nil; number++ {
-		summary := s.loadSegment(number).summary.Load()
-		if summary == nil || number*segmentSize+uint64(len(summary.offsets))*tilestore.TileWidth < min(end, (number+1)*segmentSize) {
+		if number*segmentSize+s.loadSegment(number).summary.Load().getCount() < min(end, (number+1)*segmentSize) {
 			incomplete = append(incomplete, number)
 		}
 	}
@@ -131,60 +130,67 @@ func (s *SummaryStore) extendSegment(ctx context.Context, number, start, end uin
 	if current := slot.summary.Load(); current != nil {
 		extended = *current
 	}
-	source := summarySource{log: s.log, start: start, endTile: end / tilestore.TileWidth}
-	for tile := number*segmentSize/tilestore.TileWidth + uint64(len(extended.offsets)); tile < source.endTile; tile++ {
-		summaries, err := source.summarizeTile(tile)
+	source := summarySource{log: s.log, start: start, end: end}
+	for next := number*segmentSize + extended.getCount(); next < end; next = number*segmentSize + extended.getCount() {
+		summaries, err := source.summarizeEntries(next)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		extended.appendTile(summaries)
+		for _, summary := range summaries {
+			extended.appendSummary(summary)
+		}
 		slot.summary.Store(new(extended))
 	}
 	if end%segmentSize != 0 {
 		return nil
 	}
-	extended.encoded = bytes.Clone(extended.encoded) // without spare capacity
-	slot.summary.Store(&extended)
-	return s.writeFile(number, &extended)
+	complete := &segmentSummary{encoded: bytes.Clone(extended.encoded), offsets: extended.offsets} // without spare capacity
+	slot.summary.Store(complete)
+	return s.writeFile(number, complete)
 }
 
-// summarySource reads the entries and batch records of consecutive tiles.
+// summarySource reads the entries in [start, end) and their batch records, in order.
 type summarySource struct {
-	log            *Log
-	start, endTile uint64
-	bundles        [][]byte // of the next tiles
-	record         *sequencerapi.BatchRecord
-	summaries      [tilestore.TileWidth]Summary
+	log        *Log
+	start, end uint64
+	bundles    [][]byte // of the next tiles, if they are in the archive
+	record     *sequencerapi.BatchRecord
 }
 
-// summarizeTile omits the entries before s.start, and those of an abandoned log's end. The result is valid until the next call.
-func (s *summarySource) summarizeTile(tile uint64) (_ *[tilestore.TileWidth]Summary, err error) {
-	clear(s.summaries[:])
-	first, end := tile*tilestore.TileWidth, (tile+1)*tilestore.TileWidth
+// summarizeEntries returns the summaries from first to at most the end of its tile. They are zero before s.start, and for
+// the abandoned end of a log.
+func (s *summarySource) summarizeEntries(first uint64) ([]Summary, error) {
+	end := min(first-first%tilestore.TileWidth+tilestore.TileWidth, s.end)
+	summaries := make([]Summary, end-first)
 	if end <= s.start {
-		return &s.summaries, nil
+		return summaries, nil
+	}
+	entries, err := s.readEntries(first, end)
+	for index := max(first, s.start); index < end && err == nil; index++ {
+		if s.record == nil || index >= s.record.End {
+			s.record, err = s.log.Batches.Read(index)
+		}
+		if err == nil && !s.record.IsAbandoned {
+			summaries[index-first] = Summary{readerapi.SummarizeEntry(entries[index-first]), sequencerapi.Locate(s.record.Ranges, mtc.NewSerial(s.log.Number, index))}
+		}
+	}
+	return summaries, err
+}
+
+// readEntries returns entries of one tile. It requests many bundles of the archive at once.
+func (s *summarySource) readEntries(first, end uint64) (entries [][]byte, err error) {
+	if end-first < tilestore.TileWidth || first >= s.log.Tiles.FirstLocalIndex() {
+		s.bundles = nil
+		return s.log.Tiles.ReadEntries(first, end)
 	}
 	if len(s.bundles) == 0 {
-		if s.bundles, err = s.log.Tiles.ReadBundles(tile, s.endTile, maxReplyBytes); err != nil {
+		if s.bundles, err = s.log.Tiles.ReadBundles(first/tilestore.TileWidth, s.end/tilestore.TileWidth, maxReplyBytes); err != nil {
 			return nil, err
 		}
 	}
-	entries, err := tilestore.DecodeBundle(s.bundles[0])
-	if err != nil {
-		return nil, err
-	}
+	entries, err = tilestore.DecodeBundle(s.bundles[0])
 	s.bundles = s.bundles[1:]
-	for index := max(first, s.start); index < end; index++ {
-		if s.record == nil || index >= s.record.End {
-			if s.record, err = s.log.Batches.Read(index); err != nil {
-				return nil, err
-			}
-		}
-		if !s.record.IsAbandoned {
-			s.summaries[index-first] = Summary{readerapi.SummarizeEntry(entries[index-first]), sequencerapi.Locate(s.record.Ranges, mtc.NewSerial(s.log.Number, index))}
-		}
-	}
-	return &s.summaries, nil
+	return entries, err
 }
 
 func (s *SummaryStore) formatPath(number uint64) string {

@@ -1,6 +1,8 @@
 package logstore
 
 import (
+	"errors"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -67,16 +70,16 @@ func checkSummaries(t *testing.T, log *Log, expected []Summary, start, end int) 
 	}
 }
 
-func TestSummariesFollowTheCertifiedTilesUntilTheyExpire(t *testing.T) {
+func TestSummariesFollowTheCertifiedEntriesUntilTheyExpire(t *testing.T) {
 	fs := vfs.NewMem()
 	_, log := openStore(t, fs)
 	expected := fillLog(t, log, 1, 190)
 	for _, size := range []uint64{0, 255, 256, 700, 800, 1900} {
 		updateSummaries(t, log, sequencerapi.LogHead{Size: size}, math.MaxInt)
-		checkSummaries(t, log, expected, 0, int(size-size%tilestore.TileWidth))
+		checkSummaries(t, log, expected, 0, int(size))
 	}
 	updateSummaries(t, log, sequencerapi.LogHead{Size: 1900, ExpiredSize: 1100}, math.MaxInt)
-	checkSummaries(t, log, expected, 1024, 1792)
+	checkSummaries(t, log, expected, 1024, 1900)
 	if names := testutil.Must(fs.List(log.Summaries.directory)); len(names) != 1 {
 		t.Errorf("the files are %q, expected that of the only complete segment", names)
 	}
@@ -99,11 +102,11 @@ func TestSummariesAreReadFromIntactFilesAndOtherwiseRebuilt(t *testing.T) {
 	_, log = openStore(t, fs)
 	log.Summaries.Read(1600, &head)
 	checkSummaries(t, log, expected, 1536, 2048)
-	for _, start := range []int{1536, 1024, 512, 300} { // The newest missing segment is first.
-		if isIncomplete := updateSummaries(t, log, head, min(1, (1536-start)/512)); isIncomplete != (start > 300) {
+	for step, start := range []int{1536, 1536, 1024, 512, 300} { // The newest missing segment is first, and the last has no file.
+		if isIncomplete := updateSummaries(t, log, head, min(step, 1)); isIncomplete != (start > 300) {
 			t.Errorf("with the summaries from %d, the update is incomplete: %v", start, isIncomplete)
 		}
-		checkSummaries(t, log, expected, start, 2560)
+		checkSummaries(t, log, expected, start, 2560+40*min(step, 1))
 	}
 	_, log = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	updateSummaries(t, log, head, 0)
@@ -139,4 +142,21 @@ func FuzzParseSegmentSummary(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSummariesAreRebuiltFromTheArchive(t *testing.T) {
+	archive := &storetest.Archive{}
+	store := testutil.Must(Open(Options{Tiles: tilestore.Options{FS: vfs.NewMem(), Directory: "/logs", SegmentHeight: 9, Archive: archive}, Logger: slog.New(slog.DiscardHandler)}))
+	defer store.Close()
+	log, head := testutil.Must(store.OpenLog(1)), sequencerapi.LogHead{Size: 1100}
+	expected := fillLog(t, log, 1, 110)
+	testutil.RequireNoError(t, errors.Join(store.Sync(), log.Tiles.Offload(t.Context(), 0)))
+	endOutage := archive.StartOutage(false)
+	if _, err := log.Summaries.Update(t.Context(), &head, math.MaxInt); err == nil {
+		t.Error("the update has succeeded without the archive")
+	}
+	checkSummaries(t, log, expected, 1024, 1100)
+	endOutage()
+	updateSummaries(t, log, head, math.MaxInt)
+	checkSummaries(t, log, expected, 0, 1100)
 }

@@ -36,10 +36,28 @@ type Summary struct {
 	Location sequencerapi.Location
 }
 
-// segmentSummary holds the summaries of the first tiles of a segment. Appending changes no element, so a copy is a snapshot.
+func (s Summary) isComplete() bool { return s.Entry.IsKnown() && s.Location.Found }
+
+// segmentSummary holds the summaries of the first entries of a segment. Appending changes no element, so a copy is a snapshot.
 type segmentSummary struct {
 	encoded []byte
-	offsets []uint32 // of each tile in encoded
+	offsets []uint32  // of each full tile in encoded
+	partial []Summary // of the tile that follows those
+}
+
+// getCount returns the number of entries that s covers. s may be nil.
+func (s *segmentSummary) getCount() uint64 {
+	if s == nil {
+		return 0
+	}
+	return uint64(len(s.offsets)*tilestore.TileWidth + len(s.partial))
+}
+
+func (s *segmentSummary) appendSummary(summary Summary) {
+	if s.partial = append(s.partial, summary); len(s.partial) == tilestore.TileWidth {
+		s.appendTile((*[tilestore.TileWidth]Summary)(s.partial))
+		s.partial = make([]Summary, 0, tilestore.TileWidth)
+	}
 }
 
 // appendTile adds the summaries of one tile. It omits those that are incomplete, and the 256th distinct period or run.
@@ -56,7 +74,7 @@ func (s *segmentSummary) appendTile(summaries *[tilestore.TileWidth]Summary) {
 		runIndex := slices.IndexFunc(runs, func(r run) bool {
 			return r.first.Shard == location.Shard && r.first.Epoch == location.Epoch && r.first.Sequence+r.count == location.Sequence
 		})
-		if !summary.Entry.IsKnown() || !location.Found || periodIndex < 0 && len(periods) == noSummary || runIndex < 0 && len(runs) == noSummary {
+		if !summary.isComplete() || periodIndex < 0 && len(periods) == noSummary || runIndex < 0 && len(runs) == noSummary {
 			header[periodIndexOffset+i], header[runIndexOffset+i] = noSummary, noSummary
 			continue
 		}
@@ -101,7 +119,13 @@ func parseSegmentSummary(encoded []byte, tileCount int) (*segmentSummary, error)
 
 // findSummary takes the offset of an entry in the segment.
 func (s *segmentSummary) findSummary(offset uint64) (summary Summary, found bool) {
-	if s == nil || offset/tilestore.TileWidth >= uint64(len(s.offsets)) {
+	if offset >= s.getCount() {
+		return summary, false
+	}
+	if offset/tilestore.TileWidth == uint64(len(s.offsets)) {
+		if stored := s.partial[offset%tilestore.TileWidth]; stored.isComplete() {
+			return stored, true
+		}
 		return summary, false
 	}
 	tile, i := s.encoded[s.offsets[offset/tilestore.TileWidth]:], offset%tilestore.TileWidth

@@ -140,6 +140,10 @@ func (r *Reader) publishView(next view) {
 		r.readyView.Store(&next)
 	}
 	r.view.Store(&next)
+	select {
+	case r.viewChanges <- struct{}{}:
+	default:
+	}
 	r.config.Loop.Post(func() {
 		r.proofWaiters.Notify()
 		r.lookupWaiters.Notify()

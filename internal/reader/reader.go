@@ -62,6 +62,7 @@ type Reader struct {
 	view            atomic.Pointer[view]       // replaced by the follower only
 	readyView       atomic.Pointer[view]       // the last one that was ready
 	stored          atomic.Pointer[storedView] // nil while view is ready
+	viewChanges     chan struct{}              // wakes followSummaries
 	progress        copyProgress
 	revocations     revocationTable
 	crls            atomic.Pointer[crlSet]
@@ -122,6 +123,7 @@ func Start(config Config) (r *Reader, err error) {
 		proofWaiters:  longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
 		lookupWaiters: longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
 		keyWaiters:    longpoll.NewQueue(config.Loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
+		viewChanges:   make(chan struct{}, 1),
 		proofJobs:     make(chan func(), maxQueuedJobs),
 		lookupJobs:    make(chan func(), maxQueuedJobs),
 		archiveJobs:   make(chan func(), maxQueuedArchiveJobs),

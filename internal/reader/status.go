@@ -16,21 +16,26 @@ import (
 // summaryRetryDelay follows a failure to derive summaries, whose cause may be an archive or a file that awaits its repair.
 const summaryRetryDelay = 10 * time.Second
 
-// followSummaries keeps the summaries of all logs current until the reader closes. It derives one segment of each log
-// at a time, so that a rebuild does not delay those of new entries.
+// followSummaries keeps the summaries of all logs current until the reader closes. It follows each view at once, because many
+// clients ask for the renewal information of a certificate that they have just obtained. A rebuild yields to those after each segment.
 func (r *Reader) followSummaries() {
-	for delay := time.Duration(0); r.sleepWhileOpen(delay); {
-		delay = maintenanceInterval
-		v := r.view.Load()
-		for i := 0; v.ready && i < len(v.logs); i++ {
-			isIncomplete, err := v.logs[i].Summaries.Update(r.ctx, &v.head.Logs[i], 1)
-			if err != nil && r.ctx.Err() == nil {
-				r.config.Logger.Warn("updating the summaries of entries failed; retrying", "error", err)
-				delay = max(delay, summaryRetryDelay)
-			}
-			if isIncomplete {
-				delay = 0
-				break
+	for r.ctx.Err() == nil {
+		var failure error
+		v, isIncomplete := r.view.Load(), false
+		for i := len(v.logs) - 1; v.ready && i >= 0 && !isIncomplete; i-- {
+			var err error
+			isIncomplete, err = v.logs[i].Summaries.Update(r.ctx, &v.head.Logs[i], 2)
+			failure = cmp.Or(failure, err)
+		}
+		switch {
+		case isIncomplete:
+		case failure != nil && r.ctx.Err() == nil:
+			r.config.Logger.Warn("updating the summaries of entries failed; retrying", "error", failure)
+			r.sleepWhileOpen(summaryRetryDelay)
+		default:
+			select {
+			case <-r.viewChanges:
+			case <-r.ctx.Done():
 			}
 		}
 	}
@@ -56,12 +61,17 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 			reply(nil, ageError)
 			return
 		}
-		if summary, found := v.logs[serial.LogNumber()-1].Summaries.Find(serial.Index()); found && !v.hasExpired(serial) {
+		summaries, head := v.logs[serial.LogNumber()-1].Summaries, &v.head.Logs[serial.LogNumber()-1]
+		hasExpired := serial.Index() < head.ExpiredSize
+		if summary, found := summaries.Find(serial.Index()); found && !hasExpired {
 			reply(v.completeStatus(status, serial, summary), nil)
 			return
 		}
 		enqueueRead(r.selectQueue(r.lookupJobs, v.isArchived(serial) && v.hasOverlappingWindows(serial)), reply, func() (*readerapi.SerialStatus, error) {
-			summary, err := r.readSummary(v, serial, status.Revoked)
+			if summary, found := summaries.Read(serial.Index(), head); found && !hasExpired {
+				return v.completeStatus(status, serial, summary), nil
+			}
+			summary, err := r.deriveSummary(v, serial, status.Revoked)
 			return v.completeStatus(status, serial, summary), err
 		})
 	})
@@ -98,19 +108,11 @@ func (v *view) hasOverlappingWindows(serial mtc.Serial) bool {
 	return latest != nil && v.events.FindRenewalWindow(serial, latest.WindowStart) != nil
 }
 
-func (v *view) hasExpired(serial mtc.Serial) bool {
-	return serial.Index() < v.head.Logs[serial.LogNumber()-1].ExpiredSize
-}
-
-// readSummary returns what the disk has of the summary of serial. It reads an archived entry only if the window depends on it.
-// isRevoked makes the entry optional, because its window is then in the past.
-func (r *Reader) readSummary(v *view, serial mtc.Serial, isRevoked bool) (summary logstore.Summary, err error) {
-	log, index := v.logs[serial.LogNumber()-1], serial.Index()
-	if stored, found := log.Summaries.Read(index, &v.head.Logs[serial.LogNumber()-1]); found && !v.hasExpired(serial) {
-		return stored, nil
-	}
+// deriveSummary returns what the entry and batch record of serial supply. It reads an archived entry only if the window depends
+// on it. isRevoked makes the entry optional, because its window is then in the past.
+func (r *Reader) deriveSummary(v *view, serial mtc.Serial, isRevoked bool) (summary logstore.Summary, err error) {
 	if !v.isArchived(serial) || v.hasOverlappingWindows(serial) {
-		entry, err := log.ReadEntry(index, nil)
+		entry, err := v.logs[serial.LogNumber()-1].ReadEntry(serial.Index(), nil)
 		if err == nil {
 			summary.Entry = readerapi.SummarizeEntry(entry)
 		} else if !isRevoked && !errors.Is(err, tilestore.ErrPruned) {

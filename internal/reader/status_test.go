@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -14,7 +15,6 @@ import (
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 )
 
-// The entries of the last, partial tile have no stored summary.
 func TestStatusHasTheSummaryOfEveryEntryWithoutTheArchiveOrTheSequencer(t *testing.T) {
 	t.Parallel()
 	archive := &storetest.Archive{}
@@ -25,7 +25,7 @@ func TestStatusHasTheSummaryOfEveryEntryWithoutTheArchiveOrTheSequencer(t *testi
 	log := reader.GetReader().Store().GetLog(1)
 	cluster.WaitUntil("the reader has the summaries", func() bool {
 		_, hasFirst := log.Summaries.Find(0)
-		_, hasLast := log.Summaries.Find(511)
+		_, hasLast := log.Summaries.Find(599)
 		return hasFirst && hasLast
 	})
 	testutil.RequireNoError(t, log.Tiles.Offload(t.Context(), 0))
@@ -46,4 +46,15 @@ func TestStatusHasTheSummaryOfEveryEntryWithoutTheArchiveOrTheSequencer(t *testi
 		return errors.Is(err, rpc.ErrUnavailable)
 	})
 	checkStatuses(true)
+}
+
+func TestStatusOfAnEntryWithoutASummaryComesFromItsFiles(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	reader, order := cluster.Readers[0], cluster.NewShard(1).Issue(3)[2]
+	cluster.WaitForCheckpoint(1, 3, reader)
+	expected := logstore.Summary{Entry: readerapi.SummarizeEntry(order.Entry), Location: sequencerapi.Location{Found: true, Shard: 1, Sequence: 2}}
+	if summary := testutil.Must(reader.GetReader().DeriveSummary(order.Serial)); summary != expected {
+		t.Errorf("the summary is %+v, expected %+v", summary, expected)
+	}
 }
