@@ -1,16 +1,12 @@
 package frontend
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"mime"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/maypok86/otter/v2"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
@@ -19,28 +15,8 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxCachedSubtrees covers the last minute of rounds. A subtree takes about 50 KB.
-const maxCachedSubtrees = 512
-
 // errBadProof marks an answer of a reader that does not verify, so that another reader is asked.
 var errBadProof = errors.New("reader's proof does not verify")
-
-type subtreeKey struct {
-	logNumber uint16
-	subtree   mtc.Subtree
-}
-
-// signedSubtree is a subtree of a batch record whose CA cosignature was verified.
-type signedSubtree struct {
-	hash    mtc.Hash
-	encoder *mtc.PEMEncoder
-}
-
-type subtreeCache = otter.Cache[subtreeKey, *signedSubtree]
-
-func newSubtreeCache() *subtreeCache {
-	return otter.Must(&otter.Options[subtreeKey, *signedSubtree]{MaximumSize: maxCachedSubtrees})
-}
 
 // issuedEntry holds the parts of a certificate that do not depend on its form.
 type issuedEntry struct {
@@ -84,11 +60,12 @@ func (f *Frontend) serveCertificate(e *exchange) error {
 }
 
 func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
+	prefetch := f.prefetchSubtree(reader, issued, e.getTimeout())
 	proof, err := readerapi.Prove.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
 	if err != nil {
 		return err
 	}
-	signed, err := f.getSignedSubtree(e, reader, issued.serial, proof.Subtree)
+	signed, err := f.getSignedSubtree(e, reader, issued.serial, proof.Subtree, prefetch)
 	if err != nil {
 		return err
 	}
@@ -127,28 +104,6 @@ func (i *issuedEntry) checkProof(subtree mtc.Subtree, subtreeHash mtc.Hash, proo
 		return fmt.Errorf("%w: %s in subtree %v", errBadProof, i.serial.Describe(), subtree)
 	}
 	return nil
-}
-
-// getSignedSubtree returns subtree with the cosignatures of the batch record that certified serial.
-func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.Serial, subtree mtc.Subtree) (*signedSubtree, error) {
-	key := subtreeKey{serial.LogNumber(), subtree}
-	if cached, found := f.subtrees.GetIfPresent(key); found {
-		return cached, nil
-	}
-	return f.subtrees.Get(f.ctx, key, otter.LoaderFunc[subtreeKey, *signedSubtree](func(context.Context, subtreeKey) (*signedSubtree, error) {
-		record, err := readerapi.GetBatch.Call(reader, &readerapi.SerialRequest{Serial: serial}, e.getTimeout())
-		if err != nil {
-			return nil, err
-		}
-		selected := record.SelectSubtree(serial.Index())
-		index := slices.IndexFunc(selected.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == f.config.CA.ID() })
-		origin := mtc.LogOrigin(f.config.CA.ID(), key.logNumber)
-		if index < 0 || f.config.CA.VerifySubtree(origin, subtree, selected.Hash, selected.Cosignatures[index].Signature) != nil {
-			return nil, fmt.Errorf("%w: subtree %v lacks the CA's cosignature", errBadProof, subtree)
-		}
-		encoder, err := mtc.NewPEMEncoder(subtree, selected.Cosignatures)
-		return &signedSubtree{selected.Hash, encoder}, err
-	}))
 }
 
 // writeCertificate sends the certificate in the format that the client can use.
