@@ -19,4 +19,4 @@ It chose the result `u1·G + u2·Q` and the scalars first, and derived the key f
 `TestConstructedSignaturesMatchTheStandardLibrary` keeps a seeded part of the first row, and `-constructed-count` makes it longer. It fails for each of five mutations: `r + n` never compared, `r + n` compared
 although it exceeds the prime (in `lanes` and in `ecverify`), a scalar above the order accepted, and a dropped carry in the multiplication modulo the order.
 
-**Not covered:** other architectures than amd64, a second processor model, and ML-DSA, which is the standard library's.
+**Not covered:** other architectures than amd64, a second processor model, and ML-DSA, which CIRCL verifies.
