@@ -3,45 +3,39 @@ package chaos
 import (
 	"fmt"
 	"path"
-	"path/filepath"
-	"time"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
-	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/load"
 )
 
-const (
-	orderLatencyTarget = 10 * time.Second
-	// deadShardIndex is the shard that writeShardOutage kills.
-	deadShardIndex = 3
-)
+// writeShardOutage kills the last of outageShardCount shards.
+const outageShardCount, deadShardIndex = 4, 3
 
-// ShardOrders counts the correct orders of the accounts that one shard stores.
-type ShardOrders struct {
-	Count       int `json:"count"`
-	OnTimeCount int `json:"on_time_count"`
+// ShardOutageOrders divides the correct orders by their relation to the shard that the scenario shard-outage kills.
+type ShardOutageOrders struct {
+	// That shard stores the account of UnreachableAccountCount orders, and the replaced certificate of UnreachableCertificateCount others.
+	UnreachableAccountCount     int64 `json:"unreachable_account_count"`
+	UnreachableCertificateCount int64 `json:"unreachable_certificate_count"`
+	// ReachableCount is the rest, of which OnTimeCount finished within 10 s.
+	ReachableCount int64 `json:"reachable_count"`
+	OnTimeCount    int64 `json:"on_time_count"`
 }
 
-// countOrdersByAccountShard reads the generator's history, which must be closed. The capacity measurement does not count.
-func (r *runner) countOrdersByAccountShard() (map[uint16]ShardOrders, error) {
-	counts := map[uint16]ShardOrders{}
-	for record, err := range history.ReadFile(filepath.Join(r.getHistoryDirectory(), clientPartition+".history")) {
-		if err != nil {
-			return nil, err
-		}
-		order := record.Order
-		if order == nil || order.MustFail || order.Flood || order.Scheduled < r.faults.ConvertTime(r.start) {
-			continue
-		}
-		id, _ := shardapi.ParseAccountID(path.Base(r.generator.GetAccountURL(order.Account))) // An unregistered account counts for shard 0.
-		shard := counts[id.Shard()]
-		shard.Count++
-		if order.Step == history.StepDone && order.Finished.Duration() <= orderLatencyTarget {
-			shard.OnTimeCount++
-		}
-		counts[id.Shard()] = shard
+// addOrder may be called concurrently.
+func (o *ShardOutageOrders) addOrder(order load.OrderResult) {
+	id, _ := shardapi.ParseAccountID(path.Base(order.AccountURL)) // An unregistered account counts for shard 0.
+	switch {
+	case id.Shard() == deadShardIndex:
+		atomic.AddInt64(&o.UnreachableAccountCount, 1)
+	case order.RenewedIdentifier != nil && shardapi.PlaceByName(*order.RenewedIdentifier).SelectShard(outageShardCount) == deadShardIndex:
+		atomic.AddInt64(&o.UnreachableCertificateCount, 1)
+	case order.IsOnTime:
+		atomic.AddInt64(&o.OnTimeCount, 1)
+		fallthrough
+	default:
+		atomic.AddInt64(&o.ReachableCount, 1)
 	}
-	return counts, nil
 }
 
 func writeShardOutage(w *scriptWriter) {
@@ -57,16 +51,11 @@ func writeCutOffFrontends(w *scriptWriter) {
 	w.addStep("pairwise-partition frontend-1,shard-1 %[1]s & pairwise-partition frontend-2,shard-2 %[1]s", duration)
 }
 
-func requireLatencyTargetWithReachableAccounts() criterion {
-	return criterion{"99% of the orders whose account is reachable finish within 10s", true, func(r *Result) (bool, string) {
-		var total ShardOrders
-		for shard, orders := range r.OrdersByAccountShard {
-			if shard != deadShardIndex {
-				total.Count, total.OnTimeCount = total.Count+orders.Count, total.OnTimeCount+orders.OnTimeCount
-			}
-		}
-		fraction := float64(total.OnTimeCount) / float64(total.Count)
-		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d, beside %d of unreachable accounts",
-			100*fraction, total.Count, r.OrdersByAccountShard[deadShardIndex].Count)
+func requireLatencyTargetWithReachableData() criterion {
+	return criterion{"99% of the orders whose account and replaced certificate are reachable finish within 10s", true, func(r *Result) (bool, string) {
+		orders := r.ShardOutageOrders
+		fraction := float64(orders.OnTimeCount) / float64(orders.ReachableCount)
+		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d, beside %d of unreachable accounts and %d of unreachable certificates",
+			100*fraction, orders.ReachableCount, orders.UnreachableAccountCount, orders.UnreachableCertificateCount)
 	}}
 }

@@ -90,8 +90,8 @@ type Result struct {
 	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
 	// Incomplete is why the script did not finish, or the cluster did not recover from it.
 	Incomplete string `json:"incomplete,omitempty"`
-	// OrdersByAccountShard is indexed by shard, from 0.
-	OrdersByAccountShard map[uint16]ShardOrders `json:"orders_by_account_shard"`
+	// ShardOutageOrders has a meaning only in the scenario shard-outage.
+	ShardOutageOrders ShardOutageOrders `json:"shard_outage_orders"`
 	// Promises is the result of checking the history against the final logs.
 	Promises []check.Verdict `json:"promises"`
 	// Verdicts is set by Scenario.Evaluate.
@@ -141,9 +141,6 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	}
 	r.result.Greedy, r.result.UnnoticedClocks = r.greedyResults, r.unnoticedClocks
 	r.result.Certbot = r.certbotResults
-	if r.result.OrdersByAccountShard, err = r.countOrdersByAccountShard(); err != nil {
-		return nil, err
-	}
 	return &r.result, r.checkHistory(ctx)
 }
 
@@ -182,7 +179,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	defer progress.Close()
-	config := load.Config{Workload: r.config.Workload, Progress: progress}
+	config := load.Config{Workload: r.config.Workload, Progress: progress, ObserveOrder: r.result.ShardOutageOrders.addOrder}
 	config.DNSListen = r.config.DNSListen
 	config.FillFromEndpoints(r.Endpoints)
 	config.Duration, config.Retry = maxRunTime, config.Retry && !r.config.Demand.isOverload()

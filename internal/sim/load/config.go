@@ -108,6 +108,8 @@ type Config struct {
 	Workload
 	// History, if not nil, receives every order. It also turns on the probes of probes.go.
 	History *history.Writer
+	// ObserveOrder, if not nil, is called concurrently for the orders of Run.
+	ObserveOrder func(OrderResult)
 	// ProfileDirectory, if not empty, receives a CPU profile of each node and of the generator.
 	ProfileDirectory string
 	// Progress receives one line per second.

@@ -330,7 +330,7 @@ func drawBoolean(random *rand.Rand, probability float64) bool {
 func (g *Generator) startOrder(ctx context.Context, order *plannedOrder, inFlight *atomic.Int64, rate float64) {
 	// The arrivals that are overdue count as orders in flight.
 	if overdueCount := rate * max(time.Since(order.scheduled)-arrivalQuantum, 0).Seconds(); inFlight.Load()+int64(overdueCount) >= int64(g.config.MaxInFlight) {
-		g.statistics.recordOrder(order, OutcomeDropped, nil)
+		g.recordResult(order, OutcomeDropped, nil)
 		g.config.History.Write(history.Record{Order: &history.Order{
 			Scheduled: g.config.History.ConvertTime(order.scheduled), MustFail: order.site.mustFail(), Flood: order.flood,
 		}})

@@ -53,7 +53,7 @@ func (g *Generator) planOrder(random *rand.Rand, account uint32, defect siteDefe
 // runOrder performs a scheduled order and counts its result.
 func (g *Generator) runOrder(ctx context.Context, order *plannedOrder) {
 	err := g.performOrder(ctx, order, g.config.Retry, func(err error) {
-		g.statistics.recordOrder(order, classifyError(err, order.site.mustFail()), err)
+		g.recordResult(order, classifyError(err, order.site.mustFail()), err)
 	})
 	if err == nil && order.fetchLandmark {
 		g.startLandmarkFetch(order)

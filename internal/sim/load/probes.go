@@ -76,6 +76,7 @@ func (g *Generator) runProbes(ctx context.Context) {
 					defer cancel()
 					s := g.subscribers.acquireSubscriber(ClientHTTP1, false)
 					defer g.subscribers.releaseSubscriber(s)
+					s.isProbe = true
 					probe(ctx, s, order)
 					return nil
 				})
@@ -162,6 +163,7 @@ func (g *Generator) sendToFrontends(send func(s *subscriber, index int)) {
 		group.Go(func() {
 			s := g.subscribers.newSubscriber(ClientNewConnection, first+index)
 			defer s.http1.Close()
+			s.isProbe = true
 			send(s, index)
 		})
 	}

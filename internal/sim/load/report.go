@@ -78,10 +78,11 @@ type Traffic struct {
 	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest answered one.
 	RequestTimeouts       int64   `json:"request_timeouts"`
 	LongestRequestSeconds float64 `json:"longest_request_seconds"`
-	// Refusals counts the responses with status 429 or 503, other than to a GET, and Resets the connections that the server
-	// reset before the end of their handshake. Both include those after which the order succeeded.
-	Refusals int64 `json:"refusals"`
-	Resets   int64 `json:"resets"`
+	// Refusals counts the responses with status 429 or 503, other than to a GET or a probe, and Resets the connections that the
+	// server reset before the end of their handshake. Both include those after which the order succeeded.
+	Refusals     int64  `json:"refusals"`
+	Resets       int64  `json:"resets"`
+	FirstRefusal string `json:"first_refusal,omitempty"`
 	// MissingRetryAfter counts the responses with status 429 or 503 that lack Retry-After.
 	MissingRetryAfter int64 `json:"missing_retry_after"`
 }
@@ -242,6 +243,7 @@ func (r *Report) addReport(other *Report) {
 	r.Traffic.Connections += other.Traffic.Connections
 	r.Traffic.RequestTimeouts += other.Traffic.RequestTimeouts
 	r.Traffic.Refusals += other.Traffic.Refusals
+	r.Traffic.FirstRefusal = cmp.Or(r.Traffic.FirstRefusal, other.Traffic.FirstRefusal)
 	r.Traffic.Resets += other.Traffic.Resets
 	r.Traffic.MissingRetryAfter += other.Traffic.MissingRetryAfter
 	r.Traffic.LongestRequestSeconds = max(r.Traffic.LongestRequestSeconds, other.Traffic.LongestRequestSeconds)

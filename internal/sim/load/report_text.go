@@ -46,6 +46,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		divideOrZero(float64(r.Traffic.SentBytes), delivered), divideOrZero(float64(r.Traffic.ReceivedBytes), delivered))
 	fmt.Fprintf(writer, "requests\tlongest %.2f s; %d unanswered; %d refused; %d new connections reset\n",
 		r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts, r.Traffic.Refusals, r.Traffic.Resets)
+	if r.Traffic.FirstRefusal != "" {
+		fmt.Fprintf(writer, "first refusal\t%q\n", r.Traffic.FirstRefusal)
+	}
 	fmt.Fprintf(writer, "generator lag\tat most %.3f s\n", summary.Lag)
 	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)
 	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -37,6 +38,7 @@ type traffic struct {
 	requests, connections    atomic.Int64
 	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
 	refusals, resets         atomic.Int64
+	firstRefusal             atomic.Pointer[string]
 	missingRetryAfter        atomic.Int64
 	longestRequest           atomic.Int64 // time.Duration, of answered requests
 }
@@ -48,6 +50,7 @@ func (t *traffic) takeCounts() Traffic {
 		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
 		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
 		MissingRetryAfter: t.missingRetryAfter.Swap(0), Refusals: t.refusals.Swap(0), Resets: t.resets.Swap(0),
+		FirstRefusal: *cmp.Or(t.firstRefusal.Swap(nil), new(string)),
 	}
 }
 
@@ -140,6 +143,8 @@ type subscriber struct {
 	http2        http2Transport
 	// mayHaveRepeated means that the server may have processed a request of this order whose success was not seen.
 	mayHaveRepeated bool
+	// isProbe means that the requests are those of probes.go, and no steps of an order.
+	isProbe bool
 }
 
 // RoundTrip implements acmeclient.Transport.
@@ -162,8 +167,10 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 			response.Nonce = "" // Most clients call newNonce even if the directory came with one.
 		}
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
-		if isRefusal(response.StatusCode) && request.Method != http.MethodGet {
-			frontend.traffic.refusals.Add(1)
+		if isRefusal(response.StatusCode) && request.Method != http.MethodGet && !s.isProbe {
+			if frontend.traffic.refusals.Add(1) == 1 {
+				frontend.traffic.firstRefusal.Store(new(fmt.Sprintf("%s after %v: %s", request.URL, elapsed.Round(time.Millisecond), response.Body)))
+			}
 		}
 		if isRefusal(response.StatusCode) && response.RetryAfter == "" {
 			frontend.traffic.missingRetryAfter.Add(1)
@@ -283,6 +290,7 @@ func (p *subscriberPool) acquireSubscriberAvoiding(clientType ClientType, retry 
 		s.selectFrontend(s.primaryIndex)
 	}
 	s.Retry, s.Directory, s.mayHaveRepeated = retry, p.directory, false
+	s.isProbe = false
 	return s
 }
 
