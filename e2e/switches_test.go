@@ -73,6 +73,7 @@ func listSourceSwitches(t *testing.T, path, packageName string) (switches []stri
 // Invariant I8. A new switch fails this test until somebody states here why it skips nothing.
 func TestNoSwitchSkipsACheck(t *testing.T) {
 	reasons := map[string]string{
+		"setting frozen":                    "the mirror signs nothing",
 		"setting development":               "it needs allowed_suffixes; the packages that read it are listed below",
 		"setting external_account_required": "it adds a check",
 		"setting standby":                   "it selects shards",

@@ -52,3 +52,19 @@ On the busy shared machine, with `--correctness-only`. No check failed.
 - A partition of 3 mirrors counted as an outage even if sequencer replicas were on their side. Nothing had failed yet, because
   only a lone leader had been put there.
 - The generator did not record the arrivals that it dropped, so `latency` would have ignored the worst misses.
+
+## One check for a whole storm
+
+In the [storm](storm.md) no check of 40 million orders finished: each of 24 generators read 5.7 GB, several of them from one mirror of 1 core that was 160 ms away. I had called that
+repeated scan "not wasted", and had rejected one machine for all histories because of 12 GB of memory. Both guesses were wrong. An order takes 200 bytes, and the machines have 32 GB.
+
+So one process reads all histories against one copy, and each other copy is checked without a history, on its own machine. The program already allowed that, but read the files in turn.
+`BenchmarkStorm` has 20 generators, whose files each hold a certificate of every round. Three quarters of the time were serial, and most of that verified the same cosignatures 20 times.
+
+| 2 million orders, 3 cores of a busy machine, server included | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before, µs per order | 16.8 | 17.8 | 15.2 |
+| Files read concurrently, each cosignature verified once, a validity parsed once for each run of equal ones | 5.7 | 5.6 | 5.0 |
+
+The three changes were not timed apart. In the profile before, signatures had 14 of 53 s of CPU time, and validities 2.5 s. **40 million orders took 303 s** and 8.4 GB of live heap on the same cores,
+while a test suite ran beside them (one run). Orders in arrays without pointers would save about a third of that memory, and were not built.

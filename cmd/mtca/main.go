@@ -46,6 +46,7 @@ type commandLine struct {
 	BuildLandmark buildLandmarkCommand     `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
 	Monitor       monitorCommand           `cmd:"" help:"Audit the log at the CA and at every mirror."`
 	Inspect       inspectCommand           `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
+	LogList       logListCommand           `cmd:"" help:"Print a CA's key and logs in the form that Sunlight and Tessera read."`
 	HashKeys      hashKeysCommand          `cmd:"" help:"Print the hashes of keys, for the list of blocked keys."`
 	Version       versionCommand           `cmd:"" help:"Print the version."`
 }

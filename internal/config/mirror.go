@@ -1,12 +1,15 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
+	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 // MirrorSettings is the part of a node file that only a mirror has. A mirror reads no cluster file, so that another
@@ -14,6 +17,7 @@ import (
 type MirrorSettings struct {
 	ID        ID           `toml:"id" comment:"Cosigner ID of this mirror."`
 	PublicKey PublicKey    `toml:"public_key" comment:"The public key that CAs and clients know. The mirror does not start with another signing key."`
+	Frozen    bool         `toml:"frozen,omitempty" comment:"Serve the copies of all logs as they are, and store and sign nothing more."`
 	CAs       []MirroredCA `toml:"cas" comment:"The CAs whose logs this mirror accepts."`
 }
 
@@ -25,6 +29,7 @@ type MirroredCA struct {
 	LogNumbers          []uint16          `toml:"log_numbers" comment:"The log numbers to accept, at most 16. Empty means the first 16 that the CA certificate allows."`
 	MinimumIndexes      map[string]uint64 `toml:"minimum_indexes,omitempty,inline" comment:"By log number, the index at which the mirror joins a pruned log. It neither stores nor vouches for earlier entries."`
 	FloorFromCheckpoint bool              `toml:"floor_from_checkpoint" comment:"Set for a CA that does not run mtca: a restarted mirror then asks urls for /checkpoint instead of /sealed-size."`
+	Frozen              bool              `toml:"frozen,omitempty" comment:"As mirror.frozen, for this CA."`
 }
 
 // maxMirroredLogs bounds the logs of one CA. A restarted mirror asks for the size of each.
@@ -43,10 +48,55 @@ func (m *MirroredCA) ListLogNumbers(ca *mtc.CA) []uint16 {
 	return numbers
 }
 
-func (m *MirrorSettings) check(problems *checker) {
+// AcceptedCA is a CA whose logs a mirror copies. Its LogNumbers is not empty, and its Frozen includes that of the mirror.
+type AcceptedCA struct {
+	MirroredCA
+	Verifier *mtc.Verifier
+}
+
+// LoadAcceptedCAs returns the CAs of a mirror: those of mirror.cas, and then the others of the list of cosigners.
+func (n *Node) LoadAcceptedCAs() (cas []AcceptedCA, _ error) {
+	isFrozen, listed := n.Mirror.Frozen, cmp.Or(n.CosignerList, new(CosignerList))
+	var peerURLs []string
+	for _, mirror := range listed.Mirrors {
+		if mirror.Verifier.ID() == n.Mirror.ID.TrustAnchorID {
+			isFrozen = isFrozen || mirror.State == CosignerFrozen
+		} else if mirror.State != CosignerFrozen {
+			peerURLs = append(peerURLs, mirror.URL)
+		}
+	}
+	for index, settings := range n.Mirror.CAs {
+		accepted := AcceptedCA{MirroredCA: settings}
+		ca, err := inputfile.Load(settings.CertificateFile, verify.DecodeCACertificate)
+		if err == nil {
+			accepted.Verifier, err = mtc.NewVerifier(ca.ID, ca.PublicKey)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("mirror.cas[%d].certificate_file: %w", index+1, err)
+		}
+		accepted.LogNumbers, accepted.Frozen = settings.ListLogNumbers(ca), isFrozen || settings.Frozen
+		cas = append(cas, accepted)
+	}
+	for _, issuer := range listed.Issuers {
+		if slices.ContainsFunc(cas, func(ca AcceptedCA) bool { return ca.Verifier.ID() == issuer.Verifier.ID() }) {
+			continue
+		}
+		// The list does not say which software a CA runs.
+		accepted := AcceptedCA{MirroredCA{URLs: []string{issuer.URL}, PeerURLs: peerURLs, FloorFromCheckpoint: true, Frozen: isFrozen}, issuer.Verifier}
+		for number := min(max(issuer.MinLogNumber, 1), TrustedLogCount); number <= TrustedLogCount; number++ {
+			accepted.LogNumbers = append(accepted.LogNumbers, number)
+		}
+		cas = append(cas, accepted)
+	}
+	return cas, nil
+}
+
+func (m *MirrorSettings) check(problems *checker, hasCosignerList bool) {
 	checkCosigner(problems, "mirror", m.ID, m.PublicKey)
 	problems.require(m.PublicKey != "", "mirror.public_key", "", "a base64 SubjectPublicKeyInfo")
-	requireRange(problems, "number of mirror.cas", len(m.CAs), 1, maxListLength)
+	if len(m.CAs) > 0 || !hasCosignerList {
+		requireRange(problems, "number of mirror.cas", len(m.CAs), 1, maxListLength)
+	}
 	for index, ca := range m.CAs {
 		key := fmt.Sprintf("mirror.cas[%d]", index+1)
 		problems.require(ca.CertificateFile != "", key+".certificate_file", "", "a path")

@@ -24,11 +24,14 @@ type Node struct {
 	Listen        Listen          `toml:"listen"`
 	Files         Files           `toml:"files" comment:"A relative path starts at the directory of this file."`
 	Storage       Storage         `toml:"storage,omitempty"`
+	Cosigners     Cosigners       `toml:"cosigners,omitempty" comment:"A local copy of Chrome's list, which limits pruning, and gives a mirror further CAs."`
 	Mirror        *MirrorSettings `toml:"mirror,omitempty"`
 
 	// Cluster is the content of Files.Cluster, and Member this node's entry in it. A mirror has no Cluster.
 	Cluster *Cluster `toml:"-"`
 	Member  Member   `toml:"-"`
+	// CosignerList is the content of Cosigners, or nil.
+	CosignerList *CosignerList `toml:"-"`
 }
 
 // GetContact returns Contact, or else the first of the CA's URLs that can be one, or "".
@@ -77,6 +80,9 @@ func NewNode() *Node {
 func LoadNode(path string) (*Node, error) {
 	node, err := LoadNodeFile(path)
 	if err != nil {
+		return nil, err
+	}
+	if node.CosignerList, err = node.Cosigners.loadList(); err != nil {
 		return nil, err
 	}
 	if node.Role == RoleMirror {
@@ -142,7 +148,7 @@ func (n *Node) resolvePaths(directory string) {
 	paths := []*string{
 		&n.DataDirectory, &files.Cluster, &files.Trust, &files.SigningKey, &files.InternalRoots,
 		&files.InternalCertificate, &files.InternalKey, &files.PublicCertificate, &files.PublicKey, &files.AdminToken,
-		&files.WALArchiveKey, &n.Storage.S3.SecretKeyFile,
+		&files.WALArchiveKey, &n.Storage.S3.SecretKeyFile, &n.Cosigners.File, &n.Cosigners.KeysFile,
 	}
 	if n.Mirror != nil {
 		for index := range n.Mirror.CAs {
@@ -175,6 +181,9 @@ func (n *Node) check(problems *checker) {
 		"files.wal_archive_key", n.Files.WALArchiveKey, "no value for the role "+string(n.Role))
 	if n.Role.StoresLog() {
 		n.Storage.check(problems)
+		n.Cosigners.check(problems)
+	} else if n.Cosigners != (Cosigners{}) {
+		problems.add("role = %q: expected no [cosigners] table, because the role stores no log", n.Role)
 	} else if !reflect.DeepEqual(n.Storage, Storage{}) && !reflect.DeepEqual(n.Storage, newStorage()) {
 		problems.add("role = %q: expected no [storage] table, because the role stores no log", n.Role)
 	}
@@ -197,7 +206,7 @@ func (n *Node) check(problems *checker) {
 	if (n.Mirror != nil) != (n.Role == RoleMirror) {
 		problems.add("role = %q: expected a [mirror] table exactly when the role is mirror", n.Role)
 	} else if n.Mirror != nil {
-		n.Mirror.check(problems)
+		n.Mirror.check(problems, n.Cosigners.File != "")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 func (n *Node) MergeReloaded(next *Node, isReloadable func(key string) bool) (merged *Node, restartKeys []string, err error) {
 	merged = mergeKeys(*n, next, isReloadable)
 	merged.Member, restartKeys = next.Member, ListChangedKeys(merged, next)
+	merged.CosignerList = next.CosignerList
 	if next.Cluster == nil {
 		return merged, restartKeys, nil
 	}

@@ -49,9 +49,13 @@ func newStorage() Storage {
 // GetPruningLimit returns the index from which the node must keep a log of the CA with caID.
 func (n *Node) GetPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) uint64 {
 	limits := n.Storage.SafeToPruneBefore
-	serial := mtc.Serial(limits[caID.String()]) // A CA that the table lacks keeps everything.
+	configured, isConfigured := limits[caID.String()]
+	serial := mtc.Serial(configured) // A CA that neither the table nor the list has keeps everything.
+	if issuer := n.CosignerList.FindIssuer(caID); issuer != nil && (!isConfigured || issuer.SafeToPruneBefore != 0 && issuer.SafeToPruneBefore < serial) {
+		serial = issuer.SafeToPruneBefore
+	}
 	switch isPublic := n.Cluster != nil && n.Cluster.Policy.IsPublic(); {
-	case len(limits) == 0 && !isPublic, logNumber < serial.LogNumber():
+	case len(limits) == 0 && n.CosignerList == nil && !isPublic, logNumber < serial.LogNumber():
 		return math.MaxUint64
 	case logNumber == serial.LogNumber():
 		return serial.Index()
@@ -61,7 +65,7 @@ func (n *Node) GetPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) uint64 
 
 // MayRetainLonger reports whether the node's policy can keep an entry that another node has rightly pruned.
 func (n *Node) MayRetainLonger() bool {
-	return n.Storage.RetentionDays != minRetentionDays || len(n.Storage.SafeToPruneBefore) > 0 || n.Cluster != nil && n.Cluster.Policy.IsPublic()
+	return n.Storage.RetentionDays != minRetentionDays || len(n.Storage.SafeToPruneBefore) > 0 || n.CosignerList != nil || n.Cluster != nil && n.Cluster.Policy.IsPublic()
 }
 
 // StoresLog reports whether nodes of the role hold a copy of the log.

@@ -28,7 +28,7 @@ const (
 	MaxMemorySize = 128 << 20
 	// Open in addition to a listener's capacity are the protected connections, and a fraction that is being closed.
 	closingDivisor     = 32
-	maxProtectedCount  = 64
+	maxProtectedCount  = 512
 	evictionRetryDelay = 20 * time.Millisecond
 	// After a search that found no room for a large holder, such holders are refused without one for searchInterval.
 	searchInterval = time.Millisecond

@@ -46,6 +46,12 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	if err := view.checkLoaded(); err != nil {
 		return response{}, err
 	}
+	if view.isFrozen {
+		return response{}, errFrozen
+	}
+	if u.log.isOverDiskShare.Load() {
+		return response{}, errOverDiskShare
+	}
 	if view.pending == nil {
 		return response{}, newStatusError(http.StatusUnprocessableEntity, "log %q has no pending checkpoint; call add-checkpoint first", u.log.Origin)
 	}

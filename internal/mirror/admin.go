@@ -43,7 +43,7 @@ type OverrideRequest struct {
 func (m *Mirror) OverrideFloor(origins ...string) error {
 	if len(origins) == 0 {
 		var waiting []string
-		for _, log := range m.logs {
+		for _, log := range m.listLogs() {
 			if err := log.view.Load().floorError; err != nil {
 				waiting = append(waiting, fmt.Sprintf("%s (%v)", log.Origin, err))
 			}

@@ -70,6 +70,33 @@ func (m *Mirror) route(method, prefix, endpoint string, handler handlerFunc) {
 	})
 }
 
+// logPathPattern matches mirroredLog.path.
+const logPathPattern = "/{originHash}"
+
+var errUnknownPath = newStatusError(http.StatusNotFound, "the mirror has no log with this origin hash")
+
+func (m *Mirror) findLogByPath(request *http.Request) *mirroredLog {
+	return m.logs.Load().byPath["/"+request.PathValue("originHash")]
+}
+
+// routeToLog registers a GET endpoint below the path of each log.
+func (m *Mirror) routeToLog(endpoint string, handler func(*mirroredLog, http.ResponseWriter, *http.Request) (response, error)) {
+	m.route(http.MethodGet, logPathPattern, endpoint, func(writer http.ResponseWriter, request *http.Request) (response, error) {
+		if log := m.findLogByPath(request); log != nil {
+			return handler(log, writer, request)
+		}
+		return response{}, errUnknownPath
+	})
+}
+
+func (m *Mirror) serveTile(writer http.ResponseWriter, request *http.Request) {
+	if log := m.findLogByPath(request); log != nil {
+		http.StripPrefix(log.path, http.HandlerFunc(log.serveTile)).ServeHTTP(writer, request)
+	} else {
+		writeResponse(writer, newErrorResponse(errUnknownPath))
+	}
+}
+
 // callHandler makes the body of a POST request a requestShare, which ends before the response is written.
 func (m *Mirror) callHandler(handler handlerFunc, writer http.ResponseWriter, request *http.Request) (response, error) {
 	if request.Method != http.MethodPost {
@@ -138,7 +165,7 @@ func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Reque
 
 // handleReady is the readiness of one log, for a load balancer in front of a mirror of several CAs.
 func (l *mirroredLog) handleReady(http.ResponseWriter, *http.Request) (response, error) {
-	return newTextResponse([]byte("ready\n")), l.view.Load().checkCosigning()
+	return newTextResponse([]byte("ready\n")), l.checkReady(l.view.Load())
 }
 
 func (l *mirroredLog) handlePendingCheckpoint(http.ResponseWriter, *http.Request) (response, error) {

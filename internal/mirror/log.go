@@ -17,6 +17,7 @@ import (
 var (
 	errNotLoaded = errors.New("storage is not open yet")
 	errClosed    = errors.New("the mirror is shutting down")
+	errFrozen    = newStatusError(http.StatusServiceUnavailable, "the mirror's copy of this log is frozen")
 )
 
 // mirroredLog is the copy of one log.
@@ -28,6 +29,8 @@ type mirroredLog struct {
 	logger    *slog.Logger
 
 	rejectionLogLimiter rate.Sometimes
+	subtreeLimiter      *rate.Limiter // shared by the logs of one CA
+	isOverDiskShare     atomic.Bool
 
 	// view is replaced only under mutex, and read without it, so reads never wait for the disk.
 	view atomic.Pointer[logView]
@@ -58,6 +61,7 @@ type logView struct {
 	// restart, and keeps a restored log from signing a second root for that size.
 	discarded *mtc.SignedCheckpoint
 
+	isFrozen       bool   // the current value of LogConfig.IsFrozen
 	isIncomplete   bool   // the store has lost entries of cosigned, and awaits their upload
 	floorError     error  // why the mirror is below its floor; once nil it stays nil
 	abandonedFloor uint64 // the size of a floor with isAbandoned, or 0
@@ -75,18 +79,19 @@ type storage struct {
 	repair         atomic.Pointer[uploadRepair] // nil outside RepairFromUpload
 }
 
-func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {
+func newMirroredLog(config *Config, logConfig LogConfig, subtreeLimiter *rate.Limiter) *mirroredLog {
 	originHash := mtc.OriginHash(logConfig.Origin)
 	l := &mirroredLog{
-		LogConfig: logConfig,
-		config:    config,
-		path:      "/" + originHash,
-		directory: config.FS.PathJoin(config.Directory, originHash),
-		seals:     logstore.NewSealStore(config.FS, config.FS.PathJoin(config.Directory, logstore.SealDirectoryName, originHash)),
-		logger:    config.Logger.With("origin", logConfig.Origin),
+		LogConfig:      logConfig,
+		config:         config,
+		subtreeLimiter: subtreeLimiter,
+		path:           "/" + originHash,
+		directory:      config.FS.PathJoin(config.Directory, originHash),
+		seals:          logstore.NewSealStore(config.FS, config.FS.PathJoin(config.Directory, logstore.SealDirectoryName, originHash)),
+		logger:         config.Logger.With("origin", logConfig.Origin),
 	}
 	l.rejectionLogLimiter.Interval = faultLogInterval
-	l.view.Store(&logView{floorError: errFloorUnknown, failure: errNotLoaded})
+	l.view.Store(&logView{floorError: errFloorUnknown, failure: errNotLoaded, isFrozen: logConfig.IsFrozen})
 	return l
 }
 
@@ -95,10 +100,19 @@ func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {
 func (l *mirroredLog) beginWrite() (logView, error) {
 	l.mutex.Lock()
 	view := l.view.Load()
-	if view.failure != nil {
+	err := view.checkWriting()
+	if err != nil {
 		l.mutex.Unlock()
 	}
-	return *view, view.failure
+	return *view, err
+}
+
+// checkWriting returns nil if the mirror may store checkpoints, entries and seals.
+func (v *logView) checkWriting() error {
+	if v.isFrozen {
+		return errFrozen
+	}
+	return v.failure
 }
 
 func (l *mirroredLog) endWrite() { l.mutex.Unlock() }
@@ -181,6 +195,8 @@ func (l *mirroredLog) truncateStore(view *logView) error {
 }
 
 func (l *mirroredLog) close() error {
+	l.sealMutex.Lock()
+	defer l.sealMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if storage := l.view.Swap(&logView{failure: errClosed}).storage; storage != nil {
@@ -189,16 +205,34 @@ func (l *mirroredLog) close() error {
 	return nil
 }
 
+func (l *mirroredLog) getStore() *tilestore.Store {
+	if storage := l.view.Load().storage; storage != nil {
+		return storage.store
+	}
+	return nil
+}
+
 func (l *mirroredLog) getStatus() LogStatus {
 	view := l.view.Load()
-	status := LogStatus{Origin: l.Origin, CosignedSize: view.getCosignedSize(), PendingSize: view.getPendingSize(), IsServing: view.checkServing() == nil}
+	status := LogStatus{Origin: l.Origin, CosignedSize: view.getCosignedSize(), PendingSize: view.getPendingSize(), IsServing: view.checkServing() == nil, IsFrozen: view.isFrozen}
 	if view.storage != nil {
 		status.NextEntry = view.storage.store.Size()
 	}
-	if err := view.checkCosigning(); err != nil {
+	if err := l.checkReady(view); err != nil {
 		status.Reason = err.Error()
 	}
 	return status
+}
+
+// checkReady returns nil if the mirror does all that it should for the log.
+func (l *mirroredLog) checkReady(view *logView) error {
+	switch {
+	case view.isFrozen:
+		return view.checkServing()
+	case l.isOverDiskShare.Load():
+		return errOverDiskShare
+	}
+	return view.checkCosigning()
 }
 
 func (v *logView) getPendingSize() uint64 {
@@ -230,9 +264,9 @@ func (v *logView) checkLoaded() error {
 	return nil
 }
 
-// checkServing returns nil if the mirror may present cosigned as its latest checkpoint.
+// checkServing returns nil if the mirror may present cosigned as its latest checkpoint. A frozen log can never reach its floor.
 func (v *logView) checkServing() error {
-	if errors.Is(v.floorError, errConfirmedByPeers) && v.isLoaded && !v.isIncomplete {
+	if (v.isFrozen || errors.Is(v.floorError, errConfirmedByPeers)) && v.isLoaded && !v.isIncomplete {
 		return nil
 	}
 	return v.checkCurrent()
@@ -255,8 +289,8 @@ func (v *logView) checkCurrent() error {
 
 // checkCosigning returns nil if the mirror may sign.
 func (v *logView) checkCosigning() error {
-	if v.failure != nil {
-		return v.failure
+	if err := v.checkWriting(); err != nil {
+		return err
 	}
 	if v.storage != nil {
 		// No entry after such a bundle is durable. This comes first, because a seal turns it into a damaged segment.

@@ -17,8 +17,11 @@ type MaintainedStore struct {
 
 // GetMaintainedStore returns the store of the log with origin, if it has one.
 func (m *Mirror) GetMaintainedStore(origin string) MaintainedStore {
-	log, _ := m.findLog(origin) // Store is nil after an error.
-	return MaintainedStore{m.GetStore(origin), log, m}
+	log, err := m.findLog(origin)
+	if err != nil {
+		return MaintainedStore{}
+	}
+	return MaintainedStore{log.getStore(), log, m}
 }
 
 // GetCheckpoints implements maintenance.Mirror.
@@ -68,7 +71,8 @@ func (s MaintainedStore) AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefi
 // GetAbandonedFloor implements maintenance.Mirror. A checkpoint of a later log shows that the CA has closed this one. Until
 // then, the CA may continue it with other entries than the peer's.
 func (s MaintainedStore) GetAbandonedFloor() uint64 {
-	view, laterLogs := s.log.view.Load(), s.mirror.logs[slices.Index(s.mirror.logs, s.log)+1:]
+	logs := s.mirror.listLogs()
+	view, laterLogs := s.log.view.Load(), logs[slices.Index(logs, s.log)+1:]
 	if view.floorError == nil || !slices.ContainsFunc(laterLogs, func(later *mirroredLog) bool {
 		return later.Verifier.ID() == s.log.Verifier.ID() && later.view.Load().getPendingSize() > 0
 	}) {

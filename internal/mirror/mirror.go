@@ -8,12 +8,12 @@ package mirror
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +57,8 @@ type LogConfig struct {
 	FloorFromCheckpoint bool
 	// JoinIndex is where the mirror joined a pruned log. It has never stored the earlier entries.
 	JoinIndex uint64
+	// IsFrozen makes the mirror serve the copy that it has, and neither store nor sign anything more.
+	IsFrozen bool
 	// Peers are the monitoring prefixes of the log's other mirrors.
 	Peers []mirrorclient.Transport
 	// StoreOptions configures the tile store, except for its FS, Directory and Logger.
@@ -67,48 +69,37 @@ type LogConfig struct {
 // disk and start no goroutine that outlives them. All methods are safe for concurrent use.
 type Mirror struct {
 	config  Config
-	logs    []*mirroredLog // in the order of config.Logs
+	logs    atomic.Pointer[logSet]
 	mux     http.ServeMux
 	metrics *metrics
 
-	subtreeLimiter  *rate.Limiter
+	setMutex        sync.Mutex // serializes SetLogs and Close
+	isClosed        bool
 	faultLogLimiter rate.Sometimes
+	isMeasuringDisk bool // used on the loop only
 }
 
 // New opens the logs that config.Directory holds and starts to determine their floors. A log
 // whose storage fails is retried in the background, and Status gives the reason.
 func New(config Config) (*Mirror, error) {
-	m := &Mirror{config: config, subtreeLimiter: rate.NewLimiter(subtreeSigningRate, subtreeSigningRate)}
+	m := &Mirror{config: config}
 	m.faultLogLimiter.Interval = faultLogInterval
-	for _, logConfig := range config.Logs {
-		if _, err := m.findLog(logConfig.Origin); err == nil {
-			return nil, fmt.Errorf("log %q is configured twice", logConfig.Origin)
-		}
-		if len(logConfig.Sources) == 0 {
-			return nil, fmt.Errorf("log %q has no source to ask for its size", logConfig.Origin)
-		}
-		m.logs = append(m.logs, newMirroredLog(&m.config, logConfig))
+	m.logs.Store(new(logSet))
+	m.metrics = newMetrics(config.Registerer, m)
+	if err := m.SetLogs(config.Logs); err != nil {
+		return nil, err
 	}
-	m.metrics = newMetrics(config.Registerer, m.logs)
 	m.route(http.MethodPost, "", mirrorapi.PathAddCheckpoint, m.handleAddCheckpoint)
 	m.route(http.MethodPost, "", mirrorapi.PathAddEntries, m.handleAddEntries)
 	m.route(http.MethodPost, "", mirrorapi.PathSignSubtree, m.handleSignSubtree)
 	m.route(http.MethodPost, "", mirrorapi.PathAddSeal, m.handleAddSeal)
-	for _, log := range m.logs {
-		m.route(http.MethodGet, log.path, mirrorapi.PathCheckpoint, log.handleCheckpoint)
-		m.route(http.MethodGet, log.path, pathReady, log.handleReady)
-		m.route(http.MethodGet, log.path, mirrorapi.PathPendingCheckpoint, log.handlePendingCheckpoint)
-		m.route(http.MethodGet, log.path, mirrorapi.PathStoredCheckpoint, log.handleStoredCheckpoint)
-		m.route(http.MethodGet, log.path, mirrorapi.PathSeals, log.handleSeals)
-		m.mux.Handle(log.path+"/tile/", http.StripPrefix(log.path, http.HandlerFunc(log.serveTile)))
-		log.recoverStorage()
-	}
-	config.Loop.Post(func() {
-		for _, log := range m.logs {
-			log.queryFloor(0)
-		}
-		m.runRecovery()
-	})
+	m.routeToLog(mirrorapi.PathCheckpoint, (*mirroredLog).handleCheckpoint)
+	m.routeToLog(pathReady, (*mirroredLog).handleReady)
+	m.routeToLog(mirrorapi.PathPendingCheckpoint, (*mirroredLog).handlePendingCheckpoint)
+	m.routeToLog(mirrorapi.PathStoredCheckpoint, (*mirroredLog).handleStoredCheckpoint)
+	m.routeToLog(mirrorapi.PathSeals, (*mirroredLog).handleSeals)
+	m.mux.HandleFunc(logPathPattern+"/tile/", m.serveTile)
+	config.Loop.Post(m.runRecovery)
 	return m, nil
 }
 
@@ -119,16 +110,20 @@ func (m *Mirror) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // runRecovery runs on the loop until the loop stops.
 func (m *Mirror) runRecovery() {
-	for _, log := range m.logs {
+	for _, log := range m.listLogs() {
 		log.startRecovery()
 	}
+	m.startDiskCheck()
 	m.config.Loop.After(recoveryInterval, m.runRecovery)
 }
 
 // Close releases the mirror's files. Later requests get 503.
 func (m *Mirror) Close() error {
+	m.setMutex.Lock()
+	defer m.setMutex.Unlock()
+	m.isClosed = true
 	var err error
-	for _, log := range m.logs {
+	for _, log := range m.listLogs() {
 		err = errors.Join(err, log.close())
 	}
 	return err
@@ -136,7 +131,7 @@ func (m *Mirror) Close() error {
 
 // Status is the state of a mirror.
 type Status struct {
-	// Ready means that the mirror cosigns all logs of at least one CA. One CA's outage does not take it out of service for the others.
+	// Ready means that the mirror cosigns, or serves if they are frozen, all logs of at least one CA. One CA's outage does not take it out of service for the others.
 	Ready bool `json:"-"`
 	// Reason has that of one log for each CA of which the mirror does not cosign all.
 	Reason string      `json:"-"`
@@ -146,8 +141,9 @@ type Status struct {
 // LogStatus is the state of one log.
 type LogStatus struct {
 	Origin       string `json:"origin"`
-	Reason       string `json:"reason,omitempty"` // why the mirror does not cosign; empty if it does
-	IsServing    bool   `json:"serving"`          // its /checkpoint does not respond with 503
+	Reason       string `json:"reason,omitempty"` // why the mirror does not cosign, or with IsFrozen does not serve
+	IsFrozen     bool   `json:"frozen,omitzero"`
+	IsServing    bool   `json:"serving"` // its /checkpoint does not respond with 503
 	CosignedSize uint64 `json:"cosigned_size"`
 	PendingSize  uint64 `json:"pending_size"`
 	NextEntry    uint64 `json:"next_entry"`
@@ -158,7 +154,7 @@ func (m *Mirror) Status() Status {
 	var status Status
 	var reasons []string
 	hasProblem := make(map[mtc.TrustAnchorID]bool) // by CA
-	for _, log := range m.logs {
+	for _, log := range m.listLogs() {
 		logStatus, caID := log.getStatus(), log.Verifier.ID()
 		if !hasProblem[caID] && logStatus.Reason != "" {
 			reasons = append(reasons, logStatus.Origin+": "+logStatus.Reason)
@@ -175,19 +171,9 @@ func (m *Mirror) Status() Status {
 // segments. The mirror cosigns nothing while one is known, and may close and replace the store.
 func (m *Mirror) GetStore(origin string) *tilestore.Store {
 	if log, err := m.findLog(origin); err == nil {
-		if storage := log.view.Load().storage; storage != nil {
-			return storage.store
-		}
+		return log.getStore()
 	}
 	return nil
-}
-
-func (m *Mirror) findLog(origin string) (*mirroredLog, error) {
-	index := slices.IndexFunc(m.logs, func(log *mirroredLog) bool { return log.Origin == origin })
-	if index < 0 {
-		return nil, newStatusError(http.StatusNotFound, "unknown log origin %.255q", origin)
-	}
-	return m.logs[index], nil
 }
 
 // GetStoreDirectory returns the directory of a log's tile store within a mirror's directory.

@@ -31,6 +31,9 @@ func (m *Mirror) handleAddSeal(writer http.ResponseWriter, request *http.Request
 func (l *mirroredLog) addSeal(signed *mirrorapi.SignedSeal) error {
 	l.sealMutex.Lock()
 	defer l.sealMutex.Unlock()
+	if view := l.view.Load(); view.isFrozen || errors.Is(view.failure, errClosed) {
+		return view.checkWriting()
+	}
 	added := sequencerapi.SealedTree{Size: signed.Size, Root: signed.Root} // Each origin has its own store.
 	trees, err := l.seals.List()
 	if err != nil {

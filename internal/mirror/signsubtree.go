@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// subtreeSigningRate bounds, per second, the sign-subtree requests that no CA needs for issuance.
+// subtreeSigningRate bounds, per second and CA, the sign-subtree requests that no CA needs for issuance.
 const subtreeSigningRate = 200
 
 // handleSignSubtree cosigns a subtree of a cosigned checkpoint (tlog-witness, sign-subtree).
@@ -28,7 +28,7 @@ func (m *Mirror) handleSignSubtree(writer http.ResponseWriter, httpRequest *http
 	view := log.view.Load()
 	isLatest := view.cosigned != nil && view.cosigned.isReference(request.Checkpoint)
 	isExempt := isLatest && canCoverBatch(request.Subtree, view.cosigned.Size)
-	if !isExempt && !m.subtreeLimiter.AllowN(time.Unix(0, int64(m.config.Loop.Monotonic())), 1) {
+	if !isExempt && !log.subtreeLimiter.AllowN(time.Unix(0, int64(m.config.Loop.Monotonic())), 1) {
 		return response{}, newStatusError(http.StatusTooManyRequests, "more than %d sign-subtree requests per second", subtreeSigningRate)
 	}
 	if !isLatest {

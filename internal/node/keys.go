@@ -27,7 +27,7 @@ type keys struct {
 	// trust is what relying parties have; policy is its parsed form, with the CA certificate.
 	trust       *verify.Trust
 	policy      *verify.Policy
-	mirroredCAs []*mtc.CA // in the order of mirror.cas
+	mirroredCAs []config.AcceptedCA
 
 	// identity is the public key of the CA, or of a mirror.
 	identity            config.PublicKey
@@ -53,7 +53,7 @@ func loadKeys(settings *config.Node) (*keys, error) {
 	if settings.Mirror != nil {
 		var err error
 		loaded.identity = settings.Mirror.PublicKey
-		loaded.mirroredCAs, err = loadMirroredCAs(settings.Mirror)
+		loaded.mirroredCAs, err = settings.LoadAcceptedCAs()
 		problems = append(problems, err)
 	}
 	load("trust", files.Trust, func() error { return loaded.loadTrust(settings) })

@@ -22,6 +22,7 @@ func TestReplicaWithABlockedLoopIsNotReady(t *testing.T) {
 	}
 	defer n.loop.Stop()
 	n.configuration.Store(new(nodeapi.Configuration))
+	n.currentConfig.Store(n.config)
 	n.currentKeys.Store(new(keys))
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
 	n.role.Store(&role{getStatus: func() nodeapi.RoleStatus { return nodeapi.RoleStatus{Ready: true, Leader: true} }})

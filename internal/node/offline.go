@@ -32,9 +32,9 @@ type storedLog struct {
 func (n *node) listStoredLogs() (logs []storedLog) {
 	switch n.config.Role {
 	case config.RoleMirror:
-		for index, ca := range n.keys.mirroredCAs {
-			for _, number := range n.config.Mirror.CAs[index].ListLogNumbers(ca) {
-				origin := mtc.LogOrigin(ca.ID, number)
+		for _, ca := range n.keys.mirroredCAs {
+			for _, number := range ca.LogNumbers {
+				origin := mtc.LogOrigin(ca.Verifier.ID(), number)
 				logs = append(logs, storedLog{number, origin, mirror.GetStoreDirectory(vfs.Default, n.config.DataDirectory, origin)})
 			}
 		}

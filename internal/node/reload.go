@@ -17,13 +17,13 @@ func (n *node) isReloadable(key string) bool {
 	switch key {
 	case "perspectives": // It also holds the resolvers of each.
 		return n.config.Role != config.RolePerspective
-	case "log_level", "storage.safe_to_prune_before", "files.internal_roots", "files.internal_certificate", "files.internal_key",
+	case "log_level", "storage.safe_to_prune_before", "mirror", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
 		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
 		return true
 	}
-	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.")
+	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.") || strings.HasPrefix(key, "cosigners.")
 }
 
 // publishRole makes the status and the common admin operations of started available.
@@ -74,6 +74,9 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 		if err := errors.Join(settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster), n.checkVotersAreListed(settings.Cluster)); err != nil {
 			return nil, err
 		}
+	}
+	if err := settings.CosignerList.CheckSuccessor(n.currentConfig.Load().CosignerList); err != nil {
+		return nil, err
 	}
 	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, func(key string) bool {
 		return n.isReloadable(key) || key == "wal_archives" && n.hasSameWALArchive(settings.Cluster)

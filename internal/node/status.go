@@ -27,6 +27,9 @@ func (n *node) getStatus() nodeapi.Status {
 		n.applyTokenStatus(&status.RoleStatus)
 		n.applyClockStatus(&status.RoleStatus)
 		n.applyExpiryStatus(&status.RoleStatus)
+		if list := n.currentConfig.Load().CosignerList; list != nil {
+			status.Warnings = slices.Concat(status.Warnings, list.Warnings)
+		}
 	}
 	if n.stalled.Load() {
 		status.Ready, status.Leader, status.Reason = false, false, eventloop.ErrStalled.Error()

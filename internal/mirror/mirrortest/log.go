@@ -50,6 +50,12 @@ func NewLog(t testing.TB, size int, scheme mtc.Scheme) *Log {
 	return newLog(t, NewSigner(t, "32473.1", scheme), appendEntries(nil, size, "main"))
 }
 
+// NewLogOf returns the empty log of a CA with id and a new key.
+func NewLogOf(t testing.TB, id string, scheme mtc.Scheme) *Log {
+	t.Helper()
+	return newLog(t, NewSigner(t, id, scheme), nil)
+}
+
 // Fork returns a log with the same key and size whose entries differ from index on.
 func (l *Log) Fork(index int) *Log {
 	return newLog(l.t, l.Signer, appendEntries(slices.Clone(l.Entries[:index]), len(l.Entries), "fork"))

@@ -1,0 +1,77 @@
+package config
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+func newListKeys() map[string]PublicKey {
+	return map[string]PublicKey{"ab": testutil.Must(NewPublicKey(testutil.Must(mtc.GenerateKey(mtc.SchemeMLDSA44)).Public()))}
+}
+
+func formatIssuer(number int, members string) string {
+	return fmt.Sprintf(`{"base_id": "32473.%d", "base_url": "https://ca.test/", "realm": "PUBLICLY_TRUSTED", "key_sha256": "AB"%s}`, number, members)
+}
+
+func formatList(issuers ...string) []byte {
+	return fmt.Appendf(nil, "\ufeff{\"timestamp\": \"2027-01-01T00:00:00Z\",\r\n\"issuers\": [%s]}", strings.Join(issuers, ","))
+}
+
+func TestBadEntryOfTheCosignerListAffectsNoOther(t *testing.T) {
+	for expected, entry := range map[string]string{
+		"earlier entry":        formatIssuer(1, ""),
+		"key_sha256":           strings.Replace(formatIssuer(2, ""), "AB", "CD", 1),
+		"base_url":             strings.Replace(formatIssuer(2, ""), "https", "file", 1),
+		"base_id":              formatIssuer(-2, ""),
+		"safe_to_prune_before": formatIssuer(2, `, "safe_to_prune_before": -1`),
+		"min_log_number":       formatIssuer(2, `, "min_log_number": "x"`),
+	} {
+		list := testutil.Must(parseCosignerList(formatList(formatIssuer(1, ""), entry), newListKeys(), realmPublic))
+		if len(list.Issuers) != 1 || len(list.Warnings) != 1 || !strings.Contains(list.Warnings[0], expected) {
+			t.Errorf("the list is %+v, expected one CA and a warning about %s", list, expected)
+		}
+	}
+	if _, err := parseCosignerList(formatList(formatIssuer(1, "")), newListKeys(), realmTest); err == nil {
+		t.Error("a list without a CA in the realm is accepted")
+	}
+}
+
+func TestPruningLimitFollowsTheCosignerList(t *testing.T) {
+	limit := mtc.NewSerial(2, 500)
+	node := &Node{CosignerList: testutil.Must(parseCosignerList(formatList(
+		formatIssuer(1, fmt.Sprintf(`, "safe_to_prune_before": "%d"`, limit)), formatIssuer(2, fmt.Sprintf(`, "safe_to_prune_before": %d`, limit)),
+		formatIssuer(3, fmt.Sprintf(`, "safe_to_prune_before": %d`, limit)), formatIssuer(4, ""), formatIssuer(5, ""),
+	), newListKeys(), realmPublic))}
+	checkLimits := func(expected ...uint64) {
+		t.Helper()
+		for index := range expected {
+			if actual := node.GetPruningLimit(testutil.Must(mtc.ParseTrustAnchorID(fmt.Sprint("32473.", index+1))), 2); actual != expected[index] {
+				t.Errorf("CA %d has the limit %d, expected %d", index+1, actual, expected[index])
+			}
+		}
+	}
+	checkLimits(500, 500, 500, 0, 0, 0)
+	node.Storage.SafeToPruneBefore = map[string]uint64{"32473.2": uint64(limit - 1), "32473.3": uint64(limit + 1), "32473.5": uint64(mtc.NewSerial(3, 0))}
+	checkLimits(500, 499, 500, 0, math.MaxUint64, 0)
+}
+
+func FuzzParseCosignerList(f *testing.F) {
+	keys := newListKeys()
+	f.Add(formatList(formatIssuer(1, `, "safe_to_prune_before": "5", "min_log_number": 9, "state_history": [{"state": "FROZEN"}]`)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		list, err := parseCosignerList(data, keys, realmPublic)
+		if err != nil {
+			return
+		}
+		for _, ca := range testutil.Must((&Node{Mirror: new(MirrorSettings), CosignerList: list}).LoadAcceptedCAs()) {
+			if len(ca.LogNumbers) == 0 || ca.Verifier == nil {
+				t.Errorf("the CA is %+v, expected a key and a log", ca)
+			}
+		}
+	})
+}
