@@ -17,10 +17,22 @@ covers a disk that hangs. Counting every failed copy was rejected: under load, t
 | Accept a peer that is behind | Its disk may then hold a history that the CA has lost. |
 | **A majority has exactly this state, and the others in it are ready** | Chosen. Every response equals that of a ready reader at that moment. |
 
-The reader stays not ready, because it stores no revocation list and can give frontends no status. The confirmed state has its own type, so that no RPC takes it for a floor.
+**Becoming ready.** At first the confirmation was repeated four times a second, and the reader stayed not ready. So no load balancer sent it requests, frontends got no proof from it, and it stopped
+serving when its peer did, which is just when it was needed. A restart of both readers in turn ended all public reads. Now one confirmation makes it ready: it is then a copy of a ready reader that
+has lost the sequencer, and has that reader's guarantees. That removed the second set of confirmed documents. It takes the revocation list, which no disk has, from its peers. Its view has no age, so it reports each status as
+stale and lists no blocked keys. The digest now covers the last event, because statuses depend on single revocations.
 
-**What cannot be excluded.** A ready peer that has been cut off since before the backup confirms that backup. It serves the same documents itself, as any reader that is cut off does. No party that
-can be reached has a later fact, so no rule can tell this case from a quiet CA.
+**What no design can do.** Take two runs that end alike for the restarted reader R, with the same disk and the same responses. In the first R's disk is intact. In the second it is a backup, after which
+R had published a revocation; the sequencer is unreachable in both.
+
+| R finds | The second run | So R |
+|---|---|---|
+| No ready peer | All readers return from one backup | Stays not ready. Mirrors could confirm its checkpoint, but have no revocations. |
+| A ready peer that is ahead of its disk | That peer was cut off before the revocation | Stays not ready. The peer serves meanwhile. |
+| A ready peer that equals its disk | That peer has been cut off since the backup, and the log did not grow in between | Becomes ready. |
+
+No rule can be both safe in the second run and available in the first. The last row accepts the second run, because it needs a backup of exactly the state at which the peer was cut off, and that peer serves the
+same documents at the same URL. Following a peer that is ahead would turn every empty disk into a copy of any cut-off reader.
 
 **Tests.** `TestReaderThatCannotWriteIsNotReady`, `TestReaderWhoseWriteHangsIsNotReady`, `TestReaderThatRestartsWithoutTheSequencerServesWhatItsPeerConfirms`,
 `TestReaderOnADiskFromBeforeARevocationServesOnlyTilesWithoutTheSequencer`.

@@ -98,8 +98,12 @@ func (r *Reader) followSequencer() {
 		if previous := r.failure.Swap(&err); previous == nil {
 			r.config.Logger.Warn("following the sequencer failed; retrying", "error", err)
 		}
-		if err := r.recoverStorage(); err != nil {
-			r.failure.Store(&err)
+		localErr := r.recoverStorage()
+		if localErr == nil && isSequencerFailure(err) {
+			localErr = r.confirmWithPeers()
+		}
+		if localErr != nil {
+			r.failure.Store(&localErr)
 		}
 	}
 }

@@ -30,6 +30,7 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 	readerapi.ListLandmarks.Handle(mux, r.handleListLandmarks)
 	readerapi.ListBlockedKeys.Handle(mux, r.handleListBlockedKeys)
 	readerapi.GetPublishedState.Handle(mux, r.handleGetPublishedState)
+	readerapi.GetRevocationList.Handle(mux, r.handleGetRevocationList)
 
 	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
 	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {

@@ -183,7 +183,7 @@ func (r *Reader) serveCRL(name string) publichttp.Response {
 	if !hasSuffix || err != nil || partition >= sequencerapi.CRLPartitionCount {
 		return publichttp.NewError(http.StatusNotFound, "CRLs are named 0.crl to "+strconv.Itoa(sequencerapi.CRLPartitionCount-1)+".crl")
 	}
-	crls := r.getPublicCRLs()
+	crls := r.crls.Load()
 	if crls == nil {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -51,25 +52,32 @@ func checkOnlyTilesAreServed(t *testing.T, cluster *sequencertest.Cluster, reade
 
 func TestReaderThatRestartsWithoutTheSequencerServesWhatItsPeerConfirms(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startQuietCluster(t)
-	restarted, running := cluster.Readers[0], cluster.Readers[1]
+	cluster, shard := startQuietCluster(t)
+	paths, bodies := append(mutablePaths, storedTilePath, "/1/revocations"), map[string]string{}
+	waitForStatusCode(cluster, cluster.Readers[1], "/1/revocations", http.StatusOK)
 	sequencertest.StopNodes(cluster.Replicas...)
-	sequencertest.StopNodes(restarted)
-	sequencertest.StartNodes(restarted)
-	waitForStatusCode(cluster, restarted, "/crl/0.crl", http.StatusOK)
-	for _, path := range append(mutablePaths, storedTilePath) {
-		_, _, body := running.Get(path)
-		checkResponses(t, restarted, expectedResponse{path: path, status: 200, body: string(body)})
+	for _, path := range paths {
+		_, _, body := cluster.Readers[1].Get(path)
+		bodies[path] = string(body)
 	}
-	checkResponses(t, restarted, expectedResponse{path: "/1/tile/entries/000.p/11", status: 503}, expectedResponse{path: "/1/revocations", status: 503})
-	if restarted.ReaderStatus().Ready {
-		t.Error("the reader is ready without the sequencer")
+	for _, restarted := range cluster.Readers { // The second relies on the first.
+		sequencertest.StopNodes(restarted)
+		sequencertest.StartNodes(restarted)
+		cluster.WaitUntil("the reader is ready", func() bool { return restarted.ReaderStatus().Ready })
+		for _, path := range paths {
+			checkResponses(t, restarted, expectedResponse{path: path, status: 200, body: bodies[path]})
+		}
+		checkResponses(t, restarted, expectedResponse{path: "/1/tile/entries/000.p/11", status: 503})
+		caller, serial := cluster.Dial(rpc.RoleFrontend, restarted), shard.Orders[0].Serial
+		testutil.Must(readerapi.Prove.Call(caller, &readerapi.SerialRequest{Serial: serial}, sequencertest.Timeout))
+		if status := testutil.Must(readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: serial, AcceptsStale: true}, sequencertest.Timeout)); !status.IsStale {
+			t.Errorf("the status is %+v, expected a stale one", status)
+		}
 	}
 
 	// Equal disks of two restarted readers may both be old.
-	sequencertest.StopNodes(running)
-	sequencertest.StartNodes(running)
-	waitForStatusCode(cluster, restarted, "/1/checkpoint", http.StatusServiceUnavailable)
+	sequencertest.StopNodes(cluster.Readers...)
+	sequencertest.StartNodes(cluster.Readers...)
 	for _, reader := range cluster.Readers {
 		checkOnlyTilesAreServed(t, cluster, reader)
 	}

@@ -90,7 +90,7 @@ type Reader struct {
 // view is an immutable snapshot of what the reader holds on its disk.
 type view struct {
 	// ready is set once the reader has reached its floor: the head that the sequencer had after the
-	// reader's start (I7). Until then the reader publishes only its storedView.
+	// reader's start (I7). See also confirmWithPeers. Until then the reader publishes only its storedView.
 	ready     bool
 	head      sequencerapi.Head
 	logs      []*publishedLog // parallel to head.Logs once ready
@@ -148,7 +148,7 @@ func Start(config Config) (r *Reader, err error) {
 	r.registerMetrics()
 	r.goroutines.Go(r.followSequencer)
 	r.goroutines.Go(r.followRevocationList)
-	r.goroutines.Go(r.followPeers)
+	r.goroutines.Go(r.followStoredView)
 	r.goroutines.Go(r.runMaintenance)
 	r.goroutines.Go(r.followSummaries)
 	for range max(2, runtime.GOMAXPROCS(0)) {

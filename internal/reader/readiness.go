@@ -52,3 +52,11 @@ func isDiskFailure(err error) bool {
 func isSequencerFailure(err error) bool {
 	return errors.Is(err, rpc.ErrUnavailable) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrNotLeader)
 }
+
+// getPublicView returns the view from which checkpoints, landmarks and revoked ranges may be served, or nil.
+func (r *Reader) getPublicView() *view {
+	if current := r.view.Load(); current.ready && r.checkProgress() == nil {
+		return current
+	}
+	return nil
+}

@@ -65,6 +65,10 @@ func (r *Reader) fetchRevocationList(number uint64) (*revocationList, error) {
 		}
 		document, size, number = append(document, reply.Part.Data...), reply.Part.Size, reply.Number
 	}
+	return r.parseRevocationList(document)
+}
+
+func (r *Reader) parseRevocationList(document []byte) (*revocationList, error) {
 	list, serials, err := verify.ParseRevocationHeader(r.verifier, document)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple subtree ProveReply LandmarkProof StatusRequest SerialStatus BlockedKeysRequest BlockedKeys
-//msgp:vartuple EntryRequest EntryReport Landmarks PublishedState
+//msgp:vartuple EntryRequest EntryReport Landmarks PublishedState RevocationList
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 //msgp:replace mtc.Subtree with:subtree
@@ -49,13 +49,19 @@ var (
 	ListLandmarks = rpc.NewMethod[rpc.Empty, Landmarks](307, "reader.ListLandmarks", rpc.ListStatusRoles()...)
 	// GetPublishedState lets a restarted reader compare its disk with what a ready one serves.
 	GetPublishedState = rpc.NewMethod[rpc.Empty, PublishedState](320, "reader.GetPublishedState", rpc.RoleReader)
+	// GetRevocationList returns the signed list of a ready reader.
+	GetRevocationList = rpc.NewMethod[rpc.Empty, RevocationList](321, "reader.GetRevocationList", rpc.RoleReader)
 )
 
 // PublishedState identifies what a reader serves.
 type PublishedState struct {
-	Digest    mtc.Hash // of its checkpoints, landmarks and revoked ranges
-	CRLNumber uint64   // 0 without CRLs
+	Digest           mtc.Hash // of its checkpoints and events
+	CRLNumber        uint64   // 0 without CRLs
+	LandmarkInterval int64    // as in sequencerapi.Head
 }
+
+// RevocationList contains the document of /N/revocations.
+type RevocationList struct{ Document []byte }
 
 //msgp:ignore SerialRequest BatchRecord
 
