@@ -32,6 +32,8 @@ var ErrNoBatch = errors.New("no batch record")
 type BatchStore struct {
 	fs        vfs.FS
 	directory string
+	// findTileOffset returns 0, or where the record with the first entry of the tile of index was in its file.
+	findTileOffset func(index uint64) int64
 
 	writeMutex sync.Mutex // serializes changes; taken before mutex
 	tail       vfs.File   // the last file, open for writing
@@ -278,6 +280,9 @@ func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, er
 	source, frames, isLast := s.files[position], s.files[position].frames, position == len(s.files)-1
 	s.mutex.RUnlock()
 	if frames == nil {
+		if found, ok := s.seekFrame(source, index); ok {
+			return source, found, nil
+		}
 		if frames, err = s.indexFile(source); err != nil {
 			return source, frame{}, err
 		}
@@ -289,6 +294,30 @@ func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, er
 		return source, frame{}, fmt.Errorf("the stored batch records end before index %d", index)
 	default:
 		return source, frame{}, fmt.Errorf("%w: %s ends before index %d", tilestore.ErrCorrupt, s.formatPath(source.start), index)
+	}
+}
+
+// seekFrame finds the frame of index with a few reads from findTileOffset, where indexFile would read the headers of all frames.
+// A repair may have outdated that offset, so after any failure the caller must use indexFile.
+func (s *BatchStore) seekFrame(source *batchFile, index uint64) (found frame, ok bool) {
+	offset := s.findTileOffset(index)
+	if offset == 0 {
+		return found, false
+	}
+	if index-index%tilestore.TileWidth < source.start { // The tile starts in an earlier file.
+		offset = int64(len(fileMagic))
+	}
+	file, err := s.openFile(source)
+	if err != nil {
+		return found, false
+	}
+	defer file.Close()
+	var header [frameHeaderSize]byte
+	for {
+		if found, ok, _ = readHeader(file, &header, offset); !ok || index < found.end {
+			return found, ok && found.start <= index
+		}
+		offset = found.nextOffset()
 	}
 }
 

@@ -97,21 +97,30 @@ func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 	}
 	frames := []frame{}
 	for offset := int64(len(fileMagic)); ; {
-		count, err := file.ReadAt(header[:], offset)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, classifyReadError(err)
+		next, isIntact, err := readHeader(file, &header, offset)
+		if err != nil {
+			return nil, err
 		}
-		next := frame{
-			start: binary.BigEndian.Uint64(header[0:]), end: binary.BigEndian.Uint64(header[8:]), offset: offset,
-			size: binary.BigEndian.Uint32(header[16:]), checksum: binary.BigEndian.Uint32(header[20:]),
-		}
-		intact := count == frameHeaderSize && crc32.ChecksumIEEE(header[:24]) == binary.BigEndian.Uint32(header[24:])
-		if !intact || next.start != start || next.end <= start || next.size > maxPayloadSize {
+		if !isIntact || next.start != start {
 			return frames, nil
 		}
 		frames = append(frames, next)
 		start, offset = next.end, next.nextOffset()
 	}
+}
+
+// readHeader reads the header at offset into buffer.
+func readHeader(file io.ReaderAt, buffer *[frameHeaderSize]byte, offset int64) (parsed frame, isIntact bool, err error) {
+	count, err := file.ReadAt(buffer[:], offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return parsed, false, classifyReadError(err)
+	}
+	parsed = frame{
+		start: binary.BigEndian.Uint64(buffer[0:]), end: binary.BigEndian.Uint64(buffer[8:]), offset: offset,
+		size: binary.BigEndian.Uint32(buffer[16:]), checksum: binary.BigEndian.Uint32(buffer[20:]),
+	}
+	hasChecksum := count == frameHeaderSize && crc32.ChecksumIEEE(buffer[:24]) == binary.BigEndian.Uint32(buffer[24:])
+	return parsed, hasChecksum && parsed.start < parsed.end && parsed.size <= maxPayloadSize, nil
 }
 
 // openForAppend opens or creates a file for recoverFrames.

@@ -120,6 +120,7 @@ func (s *Store) openLog(number uint16) (*Log, error) {
 	}
 	log := &Log{Number: number, Tiles: tiles, Batches: batches}
 	log.Summaries = newSummaryStore(log, fs, directory)
+	batches.findTileOffset = log.Summaries.findBatchOffset
 	return log, nil
 }
 

@@ -30,7 +30,8 @@ const (
 )
 
 // SummaryStore is a reader's index from an entry to its Summary, which spares a renewal the entry's bundle and batch record
-// (journal/renewal-summaries.md). It has the certified entries that have not expired, all in memory.
+// (journal/renewal-summaries.md). It has the certified entries that have not expired, all in memory. It also locates the batch
+// records of each tile, for the download of an old certificate.
 //
 // Summaries are derived data. Each complete segment has a file of them, so that a start need not derive them again. The file
 // names the segment's root, and one that is missing, corrupt or of another log is rebuilt. A caller that finds no summary
@@ -59,14 +60,21 @@ func newSummaryStore(log *Log, fs vfs.FS, logDirectory string) *SummaryStore {
 
 // Find returns the summary of the entry at index if it is in memory.
 func (s *SummaryStore) Find(index uint64) (summary Summary, found bool) {
-	segmentSize := s.log.Tiles.SegmentSize()
+	return s.getSegment(index).findSummary(index % s.log.Tiles.SegmentSize())
+}
+
+func (s *SummaryStore) findBatchOffset(index uint64) int64 {
+	return s.getSegment(index).findBatchOffset(index % s.log.Tiles.SegmentSize())
+}
+
+// getSegment returns the summaries in memory of the segment with index, or nil.
+func (s *SummaryStore) getSegment(index uint64) *segmentSummary {
 	s.mutex.RLock()
-	slot := s.segments[index/segmentSize]
-	s.mutex.RUnlock()
-	if slot == nil {
-		return summary, false
+	defer s.mutex.RUnlock()
+	if slot := s.segments[index/s.log.Tiles.SegmentSize()]; slot != nil {
+		return slot.summary.Load()
 	}
-	return slot.summary.Load().findSummary(index % segmentSize)
+	return nil
 }
 
 // Read is Find, but does not wait for Update to read the file that has index. head is the certified state of the log.
@@ -136,8 +144,10 @@ func (s *SummaryStore) extendSegment(ctx context.Context, number, start, end uin
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		for _, summary := range summaries {
-			extended.appendSummary(summary)
+		if extended.partial = append(extended.partial, summaries...); len(extended.partial) == tilestore.TileWidth {
+			_, first, _ := s.log.Batches.findFrame(next - next%tilestore.TileWidth) // It is zero if the record has expired.
+			extended.appendTile((*[tilestore.TileWidth]Summary)(extended.partial), uint32(first.offset))
+			extended.partial = nil
 		}
 		slot.summary.Store(new(extended))
 	}

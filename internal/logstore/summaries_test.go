@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -120,7 +121,7 @@ func TestTileWithOnlyDistinctPeriodsOrRunsOmitsItsLastSummary(t *testing.T) {
 			summaries[i] = Summary{readerapi.EntrySummary{NotAfter: 1 + i*steps[0]}, sequencerapi.Location{Found: true, Sequence: uint64(i * steps[1])}}
 		}
 		var segment segmentSummary
-		segment.appendTile(&summaries)
+		segment.appendTile(&summaries, 0)
 		summaries[len(summaries)-1] = Summary{}
 		for i, expected := range summaries {
 			if actual, _ := segment.findSummary(uint64(i)); actual != expected {
@@ -132,7 +133,7 @@ func TestTileWithOnlyDistinctPeriodsOrRunsOmitsItsLastSummary(t *testing.T) {
 
 func FuzzParseSegmentSummary(f *testing.F) {
 	var segment segmentSummary
-	segment.appendTile(&[tilestore.TileWidth]Summary{{readerapi.EntrySummary{NotAfter: 1}, sequencerapi.Location{Found: true}}})
+	segment.appendTile(&[tilestore.TileWidth]Summary{{readerapi.EntrySummary{NotAfter: 1}, sequencerapi.Location{Found: true}}}, 0)
 	f.Add(segment.encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		parsed, err := parseSegmentSummary(encoded, 1)
@@ -159,4 +160,61 @@ func TestSummariesAreRebuiltFromTheArchive(t *testing.T) {
 	endOutage()
 	updateSummaries(t, log, head, math.MaxInt)
 	checkSummaries(t, log, expected, 0, 1100)
+}
+
+func TestSummariesLocateBatchRecordsWithoutAScanOfTheirFile(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store, log := openStore(t, fs)
+	extendLog(t, log, "entry", 5)
+	testutil.RequireNoError(t, log.Batches.completeTail()) // The next files start inside a tile.
+	size := extendLog(t, log, "entry", 3*recordsPerFile).Size
+	testutil.RequireNoError(t, store.Sync())
+	updateSummaries(t, log, sequencerapi.LogHead{Size: size}, math.MaxInt)
+	for _, offsetError := range []int64{0, 1, 1 << 30} {
+		_, log = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+		updateSummaries(t, log, sequencerapi.LogHead{Size: size}, 0)
+		log.Batches.findTileOffset = func(index uint64) int64 { return log.Summaries.findBatchOffset(index) + offsetError }
+		checkBatches(t, log, 0, size)
+		if isScanned := log.Batches.files[1].frames != nil; isScanned != (offsetError != 0) {
+			t.Errorf("with offsets that are wrong by %d, the file was scanned: %v", offsetError, isScanned)
+		}
+	}
+}
+
+// BenchmarkSummaries has 40 million entries from 8 shards at 66 a second. Its start reads the files from the page cache.
+func BenchmarkSummaries(b *testing.B) {
+	const segmentCount, segmentSize = 611, 1 << tilestore.DefaultSegmentHeight
+	store := testutil.Must(Open(Options{Tiles: tilestore.Options{FS: vfs.Default, Directory: b.TempDir()}, Logger: slog.New(slog.DiscardHandler)}))
+	defer store.Close()
+	log := testutil.Must(store.OpenLog(1))
+	testutil.RequireNoError(b, log.Tiles.SkipTo(make([]mtc.Hash, segmentCount)))
+	var nextSequences [8]uint64
+	for number := range uint64(segmentCount) {
+		var segment segmentSummary
+		for index := number * segmentSize; index < (number+1)*segmentSize; index += tilestore.TileWidth {
+			var summaries [tilestore.TileWidth]Summary
+			for i := range summaries {
+				notBefore, shard := int64(index+uint64(i))/66, rand.IntN(len(nextSequences))
+				summaries[i] = Summary{readerapi.EntrySummary{NotBefore: notBefore, NotAfter: notBefore + 1}, sequencerapi.Location{Found: true, Shard: uint16(shard), Sequence: nextSequences[shard]}}
+				nextSequences[shard]++
+			}
+			segment.appendTile(&summaries, 0)
+		}
+		testutil.RequireNoError(b, log.Summaries.writeFile(number, &segment))
+	}
+	startTime := time.Now()
+	for number := range uint64(segmentCount) {
+		log.Summaries.loadSegment(number)
+	}
+	startDuration := time.Since(startTime)
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	for b.Loop() {
+		if _, found := log.Summaries.Find(rand.Uint64N(segmentCount * segmentSize)); !found {
+			b.Fatal("an entry has no summary")
+		}
+	}
+	b.ReportMetric(startDuration.Seconds(), "s/start")
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "MiB")
 }

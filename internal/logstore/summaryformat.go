@@ -15,13 +15,15 @@ import (
 // sequence numbers. It takes about 4.5 bytes for each entry, in these parts. Integers are big-endian.
 //
 //	period count (1), run count (1)
+//	the offset of the batch record with the first entry in its file, or 0 (4)
 //	for each entry, the index of its period, or noSummary (1)
 //	for each entry, the index of its run, or noSummary (1)
 //	for each entry, readerapi.EntrySummary.Checksum (2)
 //	for each period, notBefore and notAfter (8 each)
 //	for each run, its shard (2), epoch (2) and first sequence number (8); its entries have consecutive ones
 const (
-	periodIndexOffset = 2
+	batchOffsetOffset = 2
+	periodIndexOffset = batchOffsetOffset + 4
 	runIndexOffset    = periodIndexOffset + tilestore.TileWidth
 	checksumOffset    = runIndexOffset + tilestore.TileWidth
 	periodTableOffset = checksumOffset + 2*tilestore.TileWidth
@@ -53,15 +55,8 @@ func (s *segmentSummary) getCount() uint64 {
 	return uint64(len(s.offsets)*tilestore.TileWidth + len(s.partial))
 }
 
-func (s *segmentSummary) appendSummary(summary Summary) {
-	if s.partial = append(s.partial, summary); len(s.partial) == tilestore.TileWidth {
-		s.appendTile((*[tilestore.TileWidth]Summary)(s.partial))
-		s.partial = make([]Summary, 0, tilestore.TileWidth)
-	}
-}
-
 // appendTile adds the summaries of one tile. It omits those that are incomplete, and the 256th distinct period or run.
-func (s *segmentSummary) appendTile(summaries *[tilestore.TileWidth]Summary) {
+func (s *segmentSummary) appendTile(summaries *[tilestore.TileWidth]Summary, batchOffset uint32) {
 	type run struct {
 		first sequencerapi.Location
 		count uint64
@@ -91,6 +86,7 @@ func (s *segmentSummary) appendTile(summaries *[tilestore.TileWidth]Summary) {
 		binary.BigEndian.PutUint16(header[checksumOffset+2*i:], summary.Entry.Checksum)
 	}
 	header[0], header[1] = byte(len(periods)), byte(len(runs))
+	binary.BigEndian.PutUint32(header[batchOffsetOffset:], batchOffset)
 	s.offsets = append(s.offsets, uint32(len(s.encoded)))
 	s.encoded = append(s.encoded, header[:]...)
 	for _, period := range periods {
@@ -145,4 +141,12 @@ func (s *segmentSummary) findSummary(offset uint64) (summary Summary, found bool
 		Sequence: binary.BigEndian.Uint64(run[4:]) + uint64(precedingCount),
 	}
 	return summary, true
+}
+
+// findBatchOffset returns the batchOffset of appendTile for the tile of the entry at offset in the segment, or 0.
+func (s *segmentSummary) findBatchOffset(offset uint64) int64 {
+	if s == nil || offset/tilestore.TileWidth >= uint64(len(s.offsets)) {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint32(s.encoded[s.offsets[offset/tilestore.TileWidth]+batchOffsetOffset:]))
 }
