@@ -9,16 +9,18 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
-	// recordsPerFile makes files of about 20 MB, the unit of deletion and of the start-up scan.
+	// recordsPerFile makes files of about 10 MB, the unit of deletion and of the start-up scan.
 	recordsPerFile  = 1024
 	batchFileSuffix = ".batches"
 )
@@ -45,6 +47,15 @@ type BatchStore struct {
 	damaged *batchFile   // a file in which a read found damage, or nil
 	// expiredSize is the largest index of DeleteBefore.
 	expiredSize uint64
+
+	// subtrees is a direct-mapped cache for FindSubtree, indexed by the checksum of a record.
+	subtrees [4096]atomic.Pointer[cachedSubtree]
+}
+
+// cachedSubtree is the first subtree of the record in a frame. The frame's checksum distinguishes a record that a restore has replaced.
+type cachedSubtree struct {
+	frame frame
+	first mtc.Subtree
 }
 
 type batchFile struct {
@@ -248,11 +259,26 @@ func (s *BatchStore) syncTail() error {
 	return s.failure
 }
 
-// FindInterval returns the start and end index of the record that contains index, usually without
-// reading the disk.
-func (s *BatchStore) FindInterval(index uint64) (start, end uint64, err error) {
+// FindSubtree returns the subtree that certifies index. Repeated calls for a record rarely read the disk.
+func (s *BatchStore) FindSubtree(index uint64) (mtc.Subtree, error) {
 	source, found, err := s.findFrame(index)
-	return found.start, found.end, s.recordDamage(source, err)
+	if err != nil {
+		return mtc.Subtree{}, s.recordDamage(source, err)
+	}
+	slot := &s.subtrees[found.checksum%uint32(len(s.subtrees))]
+	cached := slot.Load()
+	if cached == nil || cached.frame != found {
+		record, err := s.readFrame(source, found)
+		if err != nil {
+			return mtc.Subtree{}, err
+		}
+		cached = &cachedSubtree{found, record.Subtrees[0].Subtree}
+		slot.Store(cached)
+	}
+	if index < cached.first.End {
+		return cached.first, nil
+	}
+	return mtc.Subtree{Start: cached.first.End, End: found.end}, nil
 }
 
 // Read returns the record that contains index.
@@ -261,6 +287,10 @@ func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 	if err != nil {
 		return nil, s.recordDamage(source, err)
 	}
+	return s.readFrame(source, found)
+}
+
+func (s *BatchStore) readFrame(source *batchFile, found frame) (*sequencerapi.BatchRecord, error) {
 	file, err := s.openFile(source)
 	if err != nil {
 		return nil, s.recordDamage(source, err)

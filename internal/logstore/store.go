@@ -228,9 +228,9 @@ func (l *Log) verifySubtree(subtree mtc.Subtree, expected mtc.Hash) error {
 
 // VerifyBatch checks that record's subtrees cover its interval and are part of the log.
 func (l *Log) VerifyBatch(record *sequencerapi.BatchRecord) error {
-	left, right := mtc.CoverInterval(min(record.Start, record.End), record.End)
-	if record.LogNumber != l.Number || record.Start >= record.End || record.Subtrees[0].Subtree != left || record.Subtrees[1].Subtree != right {
+	if record.LogNumber != l.Number || !record.IsCovered() {
 		return fmt.Errorf("%w: batch record [%d, %d) of log %d is malformed", tilestore.ErrConflict, record.Start, record.End, record.LogNumber)
 	}
-	return l.VerifyInterval(record.Start, record.End, [2]mtc.Hash{record.Subtrees[0].Hash, record.Subtrees[1].Hash})
+	left, right := &record.Subtrees[0], &record.Subtrees[1]
+	return errors.Join(l.verifySubtree(left.Subtree, left.Hash), l.verifySubtree(right.Subtree, right.Hash))
 }

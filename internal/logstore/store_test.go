@@ -391,3 +391,27 @@ func TestReadEntryReturnsTheLoggedEntryWhateverIsExpected(t *testing.T) {
 		}
 	}
 }
+
+func TestFindSubtreeReturnsTheSubtreesOfEachKindOfRecord(t *testing.T) {
+	_, log := openStore(t, vfs.NewMem())
+	extendLog(t, log, "entry", 8) // pairs, as earlier releases wrote them
+	checkSubtrees := func(expected map[uint64]mtc.Subtree) {
+		t.Helper()
+		for index, subtree := range expected {
+			if found := testutil.Must(log.Batches.FindSubtree(index)); found != subtree {
+				t.Errorf("index %d has the subtree %v, expected %v", index, found, subtree)
+			}
+		}
+	}
+	checkSubtrees(map[uint64]mtc.Subtree{14: {Start: 14, End: 15}, 15: {Start: 15, End: 16}})
+	for _, start := range []uint64{14, 11} { // A round that overlaps another covers that one's entries too.
+		testutil.RequireNoError(t, log.Batches.DeleteFrom(14))
+		record := &sequencerapi.BatchRecord{LogNumber: 1, Start: 14, End: 16}
+		for side, subtree := range sequencerapi.CoverBatch(start, 16) {
+			record.Subtrees[side] = sequencerapi.SignedSubtree{Subtree: subtree, Hash: testutil.Must(log.Tiles.HashSubtree(subtree))}
+		}
+		testutil.RequireNoError(t, errors.Join(log.VerifyBatch(record), log.Batches.Append(record)))
+		single := mtc.Subtree{Start: map[uint64]uint64{14: 14, 11: 8}[start], End: 16}
+		checkSubtrees(map[uint64]mtc.Subtree{13: {Start: 13, End: 14}, 14: single, 15: single})
+	}
+}

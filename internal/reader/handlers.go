@@ -145,11 +145,10 @@ func selectSubtree(start, end, index uint64) (side int, subtree mtc.Subtree) {
 
 func (v *view) proveInclusion(serial mtc.Serial) (*readerapi.ProveReply, error) {
 	log := v.logs[serial.LogNumber()-1]
-	start, end, err := log.Batches.FindInterval(serial.Index())
+	subtree, err := log.Batches.FindSubtree(serial.Index())
 	if err != nil {
 		return nil, err
 	}
-	_, subtree := selectSubtree(start, end, serial.Index())
 	proof, err := log.Tiles.ProveInclusion(subtree, serial.Index())
 	return &readerapi.ProveReply{Subtree: subtree, Proof: proof}, err
 }
