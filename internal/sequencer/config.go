@@ -54,7 +54,7 @@ type InitialLog struct {
 
 // Limits are the bounds of rounds and of admission (I6). A zero field has its default.
 type Limits struct {
-	// RoundInterval is the least time between the starts of two rounds (default 250 ms).
+	// RoundInterval is the least time between the starts of two rounds (default 50 ms). At a low, sustained load it is up to ten times as long.
 	RoundInterval time.Duration
 	// MaxUncertifiedEntries stops runs while the mirrors are that far behind (default 1,000,000).
 	MaxUncertifiedEntries uint64
@@ -69,7 +69,7 @@ type Limits struct {
 
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		RoundInterval:         cmp.Or(l.RoundInterval, 250*time.Millisecond),
+		RoundInterval:         cmp.Or(l.RoundInterval, 50*time.Millisecond),
 		MaxUncertifiedEntries: cmp.Or(l.MaxUncertifiedEntries, 1_000_000),
 		MaxRoundDuration:      cmp.Or(l.MaxRoundDuration, 20*time.Second),
 		SealFallbackDelay:     cmp.Or(l.SealFallbackDelay, 500*time.Millisecond),

@@ -144,20 +144,29 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 		}
 	}
 	l.proposedEntryCount += entryCount
+	nextRunDelay := l.certifier.scheduler.scheduleRun(run.Shard, entryCount)
 	finish := func(result any, err error) {
 		l.proposedEntryCount -= entryCount
 		if err == nil {
+			result.(*sequencerapi.SubmitReply).NextRunDelay = nextRunDelay
 			err = markUnavailable(l.recordUnmappedRun(id, interval))
 		}
 		replyWithResult(reply)(result, err)
 	}
-	l.revokeLateEntries(late, func(err error) {
-		if err != nil {
-			finish(nil, err)
-			return
-		}
-		l.proposeEncoded(encoded, finish)
-	})
+	propose := func(done func()) {
+		l.revokeLateEntries(late, func(err error) {
+			if err != nil {
+				finish(nil, err)
+				done()
+				return
+			}
+			l.proposeEncoded(encoded, func(result any, err error) {
+				finish(result, err)
+				done()
+			})
+		})
+	}
+	l.certifier.scheduler.addRun(scheduledRun{propose: propose, fail: func(err error) { finish(nil, err) }})
 }
 
 func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {

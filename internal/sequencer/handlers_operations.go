@@ -146,7 +146,7 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 	}
 	if request.Abandon {
 		l.abandonDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
-		l.longPolls.Wait(func() bool { return !l.isActive() || !l.certifyTask.running && !l.needsLandmark() }, func(bool) {
+		l.longPolls.Wait(func() bool { return !l.isActive() || !l.certifier.certifyTask.running && !l.needsLandmark() }, func(bool) {
 			if !l.isActive() { // It may have halted.
 				reply(nil, l.newNotLeaderError())
 				return

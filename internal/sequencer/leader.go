@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -17,14 +16,9 @@ const (
 	retryDelay = 200 * time.Millisecond
 )
 
-// leader is the volatile state of one leadership over one log. A move to the next log, and the start
-// or end of a halt, replace it. Callbacks that outlive it do nothing.
+// leader is the volatile state of one leadership.
 type leader struct {
-	*Sequencer
-	log       *logstore.Log
-	halted    bool
-	startTime time.Duration
-	ended     bool
+	*leadership
 
 	proposedEntryCount uint64        // in runs that are not applied yet
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
@@ -38,10 +32,8 @@ type leader struct {
 	check              rollbackCheck
 	claims             mirrorClaims
 	sealRecords        sealRecords
-	uploaders          mirrorUploaders
+	certifier          *certifier        // nil during a halt
 	closedLogUploaders []mirrorUploaders // log number n has index n-1
-	round              *round            // for the last committed seal; nil until that is signed
-	nextRound          time.Duration     // the earliest start of the next one
 	checkedSize        uint64            // see getCheckedSize
 	crls               *signedCRLs       // nil until the first are signed
 
@@ -53,13 +45,13 @@ type leader struct {
 	supplements     checkpointSupplements
 
 	// Each task runs one step at a time.
-	sealTask, signTask, closedLogTask, deadlineTask, certifyTask, landmarkTask, crlTask, keyScanTask task
-	abandonedTask, deferredTask                                                                      task
+	recordTask, closedLogTask, deadlineTask, landmarkTask, crlTask, keyScanTask task
+	abandonedTask, deferredTask                                                 task
 }
 
 func newLeader(s *Sequencer) *leader {
 	l := &leader{
-		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
+		leadership:   &leadership{Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic()},
 		unmappedRuns: make(map[streamID]sequenceInterval),
 		sealRecords:  sealRecords{sizes: make(map[uint16]uint64)},
 		supplements:  newCheckpointSupplements(),
@@ -68,24 +60,21 @@ func newLeader(s *Sequencer) *leader {
 		s.logger.Error("the sequencer has halted; see docs/recovery.md", "reason", s.machine.HaltReason)
 		return l
 	}
-	l.uploaders = l.newUploaders(l.log, func(mirrorIndex int, result *mirrorclient.Result) {
-		l.round.results[mirrorIndex] = result
-		l.advance()
+	l.certifier = newCertifier(l.leadership, func(mirrorIndex int, config *mirrorclient.Config) {
+		config.OnAhead = func(claimedSize, targetSize uint64) { l.examineClaim(mirrorIndex, claimedSize, targetSize) }
+		config.OnInconsistent = func() { l.examineInconsistency(l.config.Mirrors[mirrorIndex]) }
 	})
 	l.startHistoryCheck()
 	l.startRollbackCheck()
 	return l
 }
 
-func (l *leader) isCurrent() bool {
-	return l.log == l.machine.getCurrentStore() && l.halted == (l.machine.HaltReason != "")
-}
-
-func (l *leader) isActive() bool { return !l.ended && l.isCurrent() }
-
 func (l *leader) stop() {
 	l.ended = true
-	l.stopUploaders(func(int) bool { return true })
+	if !l.halted {
+		l.certifier.scheduler.stop()
+		l.stopUploaders(func(int) bool { return true })
+	}
 }
 
 // advance starts whatever is due. It runs after every change of state and on every tick.
@@ -103,7 +92,11 @@ func (l *leader) advance() {
 		return
 	}
 	// Restarted mirrors wait for the last seal before they answer the rollback check.
-	l.advanceSigning()
+	if !l.certifier.isLastSealSigned() && l.advanceSealRecord(&l.recordTask, l.log) {
+		l.stopUploaders(func(i int) bool { return l.config.Mirrors[i].isRetired(l.loop.Now()) })
+		l.certifier.signLastSeal()
+	}
+	l.certifier.advanceUploads()
 	l.advanceDeadlineCheck()
 	l.advanceClosedLogs()
 	if !l.check.passed {
@@ -118,8 +111,8 @@ func (l *leader) advance() {
 	if l.loop.CheckClock() != nil { // The time decides which mirrors count, what is due, and which entries a key scan skips.
 		return
 	}
-	l.advanceCertification()
-	l.advanceSealing()
+	l.certifier.advanceCertification(l.getCheckedSize())
+	l.certifier.advanceSealing(l.check.largestSize)
 	l.advanceAbandonedEntries()
 	l.advanceDeferredEvents()
 	l.advanceSupplements()
@@ -149,77 +142,6 @@ func (l *leader) checkAdmission() error {
 		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
 	case l.sealRecords.failure != nil && now-l.sealRecords.failureTime > quorumLossDelay && log.Seal.Size > l.getRecordedSize(l.log.Number):
 		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, l.sealRecords.failure)
-	case l.round == nil || l.round.start != log.CertifiedSize || log.Seal.Size <= log.CertifiedSize:
-		return nil
 	}
-	duration := now - l.round.startTime
-	if duration > l.config.Limits.MaxRoundDuration || duration > quorumLossDelay && !l.hasHealthyQuorum() {
-		return fmt.Errorf("%w: fewer than %d mirrors have cosigned size %d within %v",
-			rpc.ErrOverloaded, l.config.MirrorQuorum, log.Seal.Size, duration.Round(time.Second))
-	}
-	return nil
-}
-
-// task keeps a recurring job of the leader from overlapping itself.
-type task struct {
-	running   bool
-	notBefore time.Duration
-	failing   bool
-}
-
-// startTask runs step unless t is running or has just failed. step calls finish once, on the loop.
-func (l *leader) startTask(t *task, name string, step func(finish func(error))) {
-	if t.running || l.loop.Monotonic() < t.notBefore {
-		return
-	}
-	t.running = true
-	step(func(err error) {
-		if err != nil {
-			t.notBefore = l.loop.Monotonic() + retryDelay
-			if !t.failing && l.isActive() {
-				l.logger.Warn("leader task failed; retrying", "task", name, "error", err)
-			}
-		}
-		t.running, t.failing = false, err != nil
-		l.postChange()
-	})
-}
-
-// commit proposes c and passes on only the error.
-func (l *leader) commit(c *command, done func(error)) {
-	l.propose(c, func(_ any, err error) { done(err) })
-}
-
-// runOffLoop calls work off the loop, and then next on it, or fail if work fails. It calls neither
-// once the leadership has ended.
-func runOffLoop[T any](l *leader, work func() (T, error), fail func(error), next func(T)) {
-	var result T
-	var err error
-	l.loop.Go(func() { result, err = work() }, func() {
-		switch {
-		case !l.isActive():
-		case err != nil:
-			fail(err)
-		default:
-			next(result)
-		}
-	})
-}
-
-// post runs callback on the loop unless the leadership has ended. It may be called from any goroutine.
-func (l *leader) post(callback func()) {
-	l.loop.Post(func() {
-		if l.isActive() {
-			callback()
-		}
-	})
-}
-
-// after is post with a delay.
-func (l *leader) after(delay time.Duration, callback func()) {
-	l.loop.After(delay, func() {
-		if l.isActive() {
-			callback()
-		}
-	})
+	return l.certifier.checkProgress()
 }

@@ -42,15 +42,15 @@ func (l *leader) advanceSupplements() {
 		logNumber := uint16(i + 1)
 		last := l.supplements.closedRounds[logNumber]
 		if logNumber == l.log.Number {
-			last = l.round
+			last = l.certifier.getLastRound()
 		}
 		note, err := mtc.ParseSignedCheckpoint(l.supplements.getPublishedNote(logNumber, &published))
 		if err != nil || last == nil || last.checkpoint.Checkpoint != note.Checkpoint || l.isCosignedByQuorum(note) {
 			continue // An empty log has no note.
 		}
 		hasChanged := false
-		for _, result := range last.results {
-			hasChanged = result != nil && note.AddSignatures(result.CheckpointSignature) || hasChanged
+		for _, signature := range last.checkpointSignatures {
+			hasChanged = signature != nil && note.AddSignatures(*signature) || hasChanged
 		}
 		if hasChanged {
 			l.supplements.heads[logNumber] = sequencerapi.LogHead{Size: published.Size, Checkpoint: note.Marshal()}

@@ -97,30 +97,33 @@ func (l *leader) getCheckedSize() uint64 {
 	return size
 }
 
-// advanceDeadlineCheck compares the time of the round's signature with the deadlines of its entries. An earlier leader may
+// advanceDeadlineCheck compares the time of each round's signature with the deadlines of its entries. An earlier leader may
 // have signed them sooner, but only a committed record or a quorum of cosignatures counts as evidence of that.
 func (l *leader) advanceDeadlineCheck() {
-	current := l.getOpenRound()
-	if current == nil {
-		return
+	open := l.certifier.listOpenRounds()
+	for _, signed := range open {
+		if signed.signedBy == 0 {
+			now, err := l.readClock()
+			if err != nil {
+				return
+			}
+			signed.signedBy = now + signingMarginSeconds
+		}
 	}
-	if current.signedBy == 0 {
-		now, err := l.readClock()
-		if err != nil {
+	start := l.getCheckedSize()
+	for _, signed := range open {
+		if size := signed.checkpoint.Size; start < size {
+			l.startTask(&l.deadlineTask, "check deadlines", func(finish func(error)) {
+				l.checkDeadlines(start, min(size, start+deadlineChunkEntries), signed.signedBy, finish)
+			})
 			return
 		}
-		current.signedBy = now + signingMarginSeconds
 	}
-	if start, size := l.getCheckedSize(), current.checkpoint.Size; start < size {
-		l.startTask(&l.deadlineTask, "check deadlines", func(finish func(error)) {
-			l.checkDeadlines(start, min(size, start+deadlineChunkEntries), current.signedBy, finish)
-		})
-		return
-	}
-	// The batch record is the usual evidence. A stalled round gets its own, for the next leader.
-	checked := mtc.NewSerial(l.log.Number, current.checkpoint.Size)
-	if l.machine.CheckedSerial < checked && l.loop.Monotonic()-current.startTime > quorumLossDelay {
-		l.commitCheckedSize(current.checkpoint.Size)
+	// The batch record is the usual evidence. Stalled rounds get their own, for the next leader.
+	if l.certifier.getOpenDuration() > quorumLossDelay {
+		if size := open[len(open)-1].checkpoint.Size; l.machine.CheckedSerial < mtc.NewSerial(l.log.Number, size) {
+			l.commitCheckedSize(size)
+		}
 	}
 }
 
@@ -133,7 +136,7 @@ func (l *leader) commitCheckedSize(size uint64) {
 // getDeliverableSize returns the size below which the history before an override may have published batch records and
 // landmarks that the readers have lost too. Only a restore accounts for those.
 func (l *leader) getDeliverableSize() uint64 {
-	if end := l.machine.OverriddenSerial; end.LogNumber() == l.log.Number && l.history.hasReaderWithoutLog {
+	if end := l.machine.OverriddenSerial; end.LogNumber() == l.log.Number && l.history.hasEmptyReader {
 		return min(end.Index(), l.check.largestSize)
 	}
 	return 0
@@ -253,9 +256,9 @@ func (l *leader) logLateEntries(first mtc.Serial, count int) {
 // getEarliestSignedBy returns the minimum of computeSignedBy over the round's cosignatures.
 func (r *round) getEarliestSignedBy() int64 {
 	signedBy := int64(noDeadline)
-	for _, result := range r.results {
-		if result != nil {
-			signedBy = min(signedBy, computeSignedBy(result.CheckpointSignature))
+	for _, signature := range r.checkpointSignatures {
+		if signature != nil {
+			signedBy = min(signedBy, computeSignedBy(*signature))
 		}
 	}
 	return signedBy

@@ -44,7 +44,7 @@ type historyCheck struct {
 	// query has ended, and nil once the node has answered for all logs.
 	mirrorErrors, readerErrors []error
 	closedLogsCompared         []bool     // parallel to readerErrors
-	hasReaderWithoutLog        bool       // it may have lost its disk
+	hasEmptyReader             bool       // it may have lost its disk
 	seals                      []heldSeal // that are not compared yet
 	recordedSize               uint64     // of the largest that is a prefix of the log
 	waiver                     sequencerapi.Waiver
@@ -65,13 +65,13 @@ func (l *leader) isHistoryConfirmed() bool {
 }
 
 func (l *leader) startHistoryCheck() {
-	l.history.mirrorErrors = make([]error, len(l.uploaders))
+	l.history.mirrorErrors = make([]error, len(l.certifier.uploaders))
 	if l.isHistoryChecked() {
 		l.history.isVerified = true
 		return
 	}
 	l.history.isNeeded = true
-	for i, uploader := range l.uploaders {
+	for i, uploader := range l.certifier.uploaders {
 		if uploader != nil {
 			l.history.mirrorErrors[i] = errNoResponse
 			l.post(func() { l.queryMirrorHistory(i) })
@@ -179,8 +179,8 @@ func (l *leader) advanceHistoryCheck() {
 	case sealedSize > log.Seal.Size:
 		l.restoreSeal(sealedSize)
 	case l.getDeliverableSize() > log.CertifiedSize:
-		reason := fmt.Sprintf("rollback detected: after an override, a mirror holds a checkpoint of size %d, the certified size is %d, and a reader lacks log %d",
-			l.check.largestSize, log.CertifiedSize, l.log.Number)
+		reason := fmt.Sprintf("rollback detected: after an override, a mirror holds a checkpoint of size %d, the certified size is %d, and a reader is empty",
+			l.check.largestSize, log.CertifiedSize)
 		l.startTask(&l.check.task, "halt", func(finish func(error)) { l.commitHalt(l.log.Number, reason, finish) })
 	default:
 		id, _ := l.replica.GetHistory()
@@ -190,7 +190,7 @@ func (l *leader) advanceHistoryCheck() {
 
 // restoreSeal commits the lost seal of a mirror's checkpoint or of a record, so that no restarted mirror gets a floor below it.
 func (l *leader) restoreSeal(size uint64) {
-	l.startTask(&l.sealTask, "restore seal", func(finish func(error)) {
+	l.startTask(&l.certifier.sealTask, "restore seal", func(finish func(error)) {
 		runOffLoop(l, func() (mtc.Hash, error) { return l.log.Tiles.Root(size) }, finish, func(root mtc.Hash) {
 			l.commit(&command{Seal: &seal{LogNumber: l.log.Number, Size: size, Root: root}}, finish)
 		})
@@ -201,7 +201,7 @@ func (l *leader) restoreSeal(size uint64) {
 func (l *leader) hasMirrorQuorum() bool {
 	answered := make([]bool, len(l.history.mirrorErrors))
 	for i, err := range l.history.mirrorErrors {
-		answered[i] = err == nil && l.uploaders[i] != nil
+		answered[i] = err == nil && l.certifier.uploaders[i] != nil
 	}
 	return l.config.hasQuorum(answered, l.loop.Now())
 }

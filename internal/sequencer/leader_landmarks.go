@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -15,10 +16,7 @@ func (l *leader) advanceLandmarks() {
 		return
 	}
 	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
-		runOffLoop(l, func() ([2]mtc.Hash, error) {
-			_, hashes, err := proveInterval(l.log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
-			return hashes, err
-		}, finish, func(hashes [2]mtc.Hash) {
+		runOffLoop(l, func() ([2]mtc.Hash, error) { return proveLandmark(l.log, latest.Size, &head) }, finish, func(hashes [2]mtc.Hash) {
 			retentionSeconds := max(rangeRetentionSeconds, int64(l.config.EvidenceRetention.Seconds()))
 			allocation := &command{EvidenceRetentionSeconds: retentionSeconds, Landmark: &sequencerapi.LandmarkRecord{
 				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
@@ -27,6 +25,13 @@ func (l *leader) advanceLandmarks() {
 			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)
 		})
 	})
+}
+
+// proveLandmark returns the hashes of the two subtrees that cover the entries of head from start. It runs off the loop.
+func proveLandmark(log *logstore.Log, start uint64, head *sequencerapi.LogHead) ([2]mtc.Hash, error) {
+	left, right := mtc.CoverInterval(start, head.Size)
+	proven, err := proveSubtrees(log, [2]mtc.Subtree{left, right}, mtc.Checkpoint{Size: head.Size, Root: head.Root})
+	return [2]mtc.Hash{proven[0].Hash, proven[1].Hash}, err
 }
 
 // needsLandmark reports whether certified entries await a landmark that the log can still get.

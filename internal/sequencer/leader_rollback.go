@@ -43,7 +43,7 @@ func (l *leader) startRollbackCheck() {
 	l.check.answered = make([]bool, len(l.config.Mirrors))
 	l.check.mirrorErrors = make([]error, len(l.config.Mirrors))
 	l.check.cosignatures = make([]datedCosignature, len(l.config.Mirrors))
-	for i, uploader := range l.uploaders {
+	for i, uploader := range l.certifier.uploaders {
 		if uploader != nil {
 			l.check.mirrorErrors[i] = errNoResponse
 			l.queryUntilAnswered(func(done func(error)) {
@@ -125,7 +125,7 @@ func (l *leader) queryReader(index int, done func(error)) {
 				done(err)
 				return
 			}
-			l.history.hasReaderWithoutLog = l.history.hasReaderWithoutLog || len(head.Logs) < int(l.log.Number)
+			l.history.hasEmptyReader = l.history.hasEmptyReader || len(head.Logs) == 0
 			for _, tree := range head.SealedTrees {
 				l.history.addSeal(fmt.Sprint("reader ", index+1), tree)
 			}

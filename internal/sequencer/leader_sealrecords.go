@@ -75,10 +75,10 @@ func (l *leader) sendSealRecord(record *sequencerapi.SealRecord, finish func(err
 	for index, reader := range l.config.ListReaders() {
 		attempt.callReader(index, reader)
 	}
+	attempt.cancelFallback = l.after(l.config.Limits.SealFallbackDelay, attempt.startFallback)
 	if attempt.pendingCount == 0 {
 		attempt.startFallback()
 	}
-	l.after(l.config.Limits.SealFallbackDelay, attempt.startFallback)
 }
 
 // sealRecordAttempt is one call of sendSealRecord.
@@ -87,14 +87,16 @@ type sealRecordAttempt struct {
 	record *sequencerapi.SealRecord
 	done   func(error) // nil once it was called
 
-	hasFallenBack bool
-	pendingCount  int
-	failures      []string
+	cancelFallback func()
+	hasFallenBack  bool
+	pendingCount   int
+	failures       []string
 }
 
 func (a *sealRecordAttempt) finish(err error) {
 	if done := a.done; done != nil && a.isActive() {
 		a.done = nil
+		a.cancelFallback()
 		done(err)
 	}
 }
@@ -154,7 +156,7 @@ func (a *sealRecordAttempt) startFallback() {
 func (a *sealRecordAttempt) callMirrors(signed *mirrorapi.SignedSeal) {
 	hasStored := make([]bool, len(a.config.Mirrors))
 	for i, mirror := range a.config.Mirrors {
-		if a.uploaders[i] == nil {
+		if a.certifier.uploaders[i] == nil {
 			continue
 		}
 		a.pendingCount++

@@ -1,55 +1,13 @@
 package sequencer
 
 import (
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
-// mirrorUploaders is parallel to config.Mirrors, with nil for a retired mirror.
-type mirrorUploaders []*mirrorclient.Uploader
-
-func (l *leader) newUploaders(log *logstore.Log, onCosigned func(mirrorIndex int, result *mirrorclient.Result)) mirrorUploaders {
-	uploaders := make(mirrorUploaders, len(l.config.Mirrors))
-	for i, mirror := range l.config.Mirrors {
-		if !mirror.isRetired(l.loop.Now()) {
-			config := mirrorclient.Config{
-				Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: mtc.LogOrigin(l.ca.ID, log.Number), Store: log.Tiles,
-				Logger:     l.logger.With("mirror", mirror.Verifier.ID(), "log_number", log.Number),
-				OnCosigned: func(result mirrorclient.Result) { onCosigned(i, &result) },
-			}
-			if log == l.log { // Nothing more is signed for a closed log.
-				config.OnAhead = func(claimedSize, targetSize uint64) { l.examineClaim(i, claimedSize, targetSize) }
-				config.OnInconsistent = func() { l.examineInconsistency(mirror) }
-			}
-			uploaders[i] = mirrorclient.NewUploader(config)
-		}
-	}
-	return uploaders
-}
-
-func (u mirrorUploaders) setTarget(signed *round) {
-	target := mirrorclient.Target{Checkpoint: signed.checkpoint, Subtrees: [2]mtc.Subtree{signed.subtrees[0].Subtree, signed.subtrees[1].Subtree}}
-	for _, uploader := range u {
-		if uploader != nil {
-			uploader.SetTarget(target)
-		}
-	}
-}
-
-// stop ends the uploads to the mirrors for whose index shouldStop is true.
-func (u mirrorUploaders) stop(shouldStop func(mirrorIndex int) bool) {
-	for i, uploader := range u {
-		if uploader != nil && shouldStop(i) {
-			uploader.Stop()
-			u[i] = nil
-		}
-	}
-}
-
 func (l *leader) stopUploaders(shouldStop func(mirrorIndex int) bool) {
-	l.uploaders.stop(shouldStop)
+	l.certifier.uploaders.stop(shouldStop)
 	for _, uploaders := range l.closedLogUploaders {
 		uploaders.stop(shouldStop)
 	}
@@ -73,8 +31,17 @@ func (l *leader) advanceClosedLogs() {
 	l.startTask(&l.closedLogTask, "sign closed log", func(finish func(error)) {
 		runOffLoop(l, func() (*round, error) { return l.signSeal(log, sealed, sealed.Size) }, finish, func(signed *round) {
 			l.supplements.closedRounds[log.Number] = signed
-			uploaders := l.newUploaders(log, func(mirrorIndex int, result *mirrorclient.Result) { signed.results[mirrorIndex] = result })
-			uploaders.setTarget(signed)
+			uploaders := l.newUploaders(log, func(mirrorIndex int, config *mirrorclient.Config) {
+				config.OnStored = func(_ uint64, signature mtc.NoteSignature) (needsSubtrees bool) {
+					signed.addCheckpointSignature(mirrorIndex, signature)
+					return false
+				}
+			})
+			for _, uploader := range uploaders {
+				if uploader != nil {
+					uploader.SetTarget(signed.getTarget())
+				}
+			}
 			l.closedLogUploaders = append(l.closedLogUploaders, uploaders)
 			finish(nil)
 		})
@@ -90,7 +57,7 @@ func (l *leader) advanceAbandonedEntries() {
 		if last == nil || log.Seal.Size <= log.CertifiedSize {
 			continue
 		}
-		selected, store := l.selectCosigners(last), l.machine.store.GetLog(number)
+		selected, store := l.config.selectQuorum(last.listStoringMirrors(), l.loop.Now()), l.machine.store.GetLog(number)
 		if selected == nil {
 			l.fetchCosignatures(number, last)
 			continue
@@ -98,10 +65,7 @@ func (l *leader) advanceAbandonedEntries() {
 		l.startTask(&l.abandonedTask, "publish abandoned entries", func(finish func(error)) {
 			runOffLoop(l, func() (record sequencerapi.BatchRecord, err error) {
 				record = sequencerapi.BatchRecord{LogNumber: number, Start: log.CertifiedSize, End: log.Seal.Size, IsAbandoned: true}
-				subtrees, hashes, err := proveInterval(store, record.Start, last.checkpoint.Checkpoint)
-				for side, subtree := range subtrees {
-					record.Subtrees[side] = sequencerapi.SignedSubtree{Subtree: subtree, Hash: hashes[side]}
-				}
+				record.Subtrees, err = proveSubtrees(store, sequencerapi.CoverBatch(record.Start, record.End), last.checkpoint.Checkpoint)
 				return record, err
 			}, finish, func(record sequencerapi.BatchRecord) {
 				var err error
@@ -125,7 +89,7 @@ func (l *leader) fetchCosignatures(logNumber uint16, last *round) {
 	}
 	last.nextFetch = l.loop.Monotonic() + lateQueryInterval
 	for i, uploader := range l.closedLogUploaders[logNumber-1] {
-		if uploader == nil || !uploader.Status().Excluded || last.results[i] != nil {
+		if uploader == nil || !uploader.Status().Excluded || last.checkpointSignatures[i] != nil {
 			continue
 		}
 		mirror, origin := l.config.Mirrors[i], last.checkpoint.Origin
@@ -135,18 +99,10 @@ func (l *leader) fetchCosignatures(logNumber uint16, last *round) {
 					return
 				}
 				if signature, err := mirror.Verifier.VerifyCheckpoint(cosigned); err == nil {
-					last.results[i] = &mirrorclient.Result{Size: cosigned.Size, CheckpointSignature: signature}
+					last.addCheckpointSignature(i, signature)
 				}
 			})
 	}
-}
-
-func (l *leader) hasHealthyQuorum() bool {
-	healthy := make([]bool, len(l.uploaders))
-	for i, uploader := range l.uploaders {
-		healthy[i] = uploader != nil && uploader.Status().Error == ""
-	}
-	return l.config.hasQuorum(healthy, l.loop.Now())
 }
 
 // isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, lacks a quorum because requests to mirrors fail.
@@ -157,9 +113,5 @@ func (l *leader) isBlockedByMirrorErrors() bool {
 	if !l.check.passed {
 		return !l.config.hasQuorum(l.check.answered, l.loop.Now())
 	}
-	working := make([]bool, len(l.uploaders))
-	for i, uploader := range l.uploaders {
-		working[i] = uploader != nil && !uploader.IsFailing()
-	}
-	return l.getOpenRound() != nil && !l.config.hasQuorum(working, l.loop.Now())
+	return l.certifier.isBlockedByMirrorErrors()
 }

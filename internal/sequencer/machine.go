@@ -235,20 +235,24 @@ func (m *machine) applySeal(proposed seal, now int64) (any, error) {
 	return nil, nil
 }
 
-// applyCertification accepts the first record for the uncertified part of a log's last seal (I4).
+// applyCertification accepts the first record that continues the certified entries of a log up to one of its seals (I4).
 func (m *machine) applyCertification(batch *pebble.Batch, certified *certification) (any, error) {
 	record := &certified.Record
 	if record.LogNumber == 0 || record.LogNumber > m.getLogNumber() {
 		return newRefusal(rpc.ErrRejected, "the batch record is for the unknown log %d", record.LogNumber), nil
 	}
 	log := &m.Logs[record.LogNumber-1]
-	if record.IsAbandoned != (record.LogNumber < m.getLogNumber()) || record.Start != log.CertifiedSize || record.End != log.Seal.Size || record.Start >= record.End {
+	root, isSealed := log.Seal.Root, record.End == log.Seal.Size
+	if certified.Root != (mtc.Hash{}) && record.End < log.Seal.Size {
+		root, isSealed = certified.Root, true
+	}
+	if record.IsAbandoned != (record.LogNumber < m.getLogNumber()) || record.Start != log.CertifiedSize || !isSealed || record.Start >= record.End {
 		return newRefusal(rpc.ErrRejected, "the batch record [%d, %d) of log %d is obsolete", record.Start, record.End, record.LogNumber), nil
 	}
 	if err := m.appendBatch(record); err != nil {
 		return nil, err
 	}
-	return nil, m.setPublished(batch, record.LogNumber, sequencerapi.LogHead{Size: record.End, Root: log.Seal.Root, Checkpoint: certified.Checkpoint})
+	return nil, m.setPublished(batch, record.LogNumber, sequencerapi.LogHead{Size: record.End, Root: root, Checkpoint: certified.Checkpoint})
 }
 
 func (m *machine) appendBatch(record *sequencerapi.BatchRecord) error {

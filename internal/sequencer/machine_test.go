@@ -276,7 +276,7 @@ func BenchmarkReadCertificateNames(b *testing.B) {
 func BenchmarkSignCRLs(b *testing.B) {
 	key, keyErr := mtc.GenerateKey(mtc.SchemeMLDSA44)
 	certificate, err := mtc.CreateCACertificate(mtc.CA{ID: "\x01", PublicKey: key.Public(), NotAfter: time.Unix(testTime, 0)})
-	l := &leader{Sequencer: &Sequencer{config: Config{CACertificate: certificate, Key: key}}}
+	l := &leader{leadership: &leadership{Sequencer: &Sequencer{config: Config{CACertificate: certificate, Key: key}}}}
 	if err := errors.Join(keyErr, err, l.loadIdentity()); err != nil {
 		b.Fatal(err)
 	}

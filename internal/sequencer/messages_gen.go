@@ -11,14 +11,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certification) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Checkpoint)
+	o = msgp.AppendBytes(o, (z.Root)[:])
 	return
 }
 
@@ -47,6 +48,14 @@ func (z *certification) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Root)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Root")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -61,7 +70,7 @@ func (z *certification) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *certification) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.BytesPrefixSize + len(z.Checkpoint)
+	s = 1 + z.Record.Msgsize() + msgp.BytesPrefixSize + len(z.Checkpoint) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 
@@ -92,14 +101,11 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Certification == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Certification.Record.MarshalMsg(o)
+		o, err = z.Certification.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Certification", "Record")
+			err = msgp.WrapError(err, "Certification")
 			return
 		}
-		o = msgp.AppendBytes(o, z.Certification.Checkpoint)
 	}
 	if z.Landmark == nil {
 		o = msgp.AppendNil(o)
@@ -302,36 +308,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Certification == nil {
 				z.Certification = new(certification)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Certification.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Certification")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = z.Certification.Record.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Certification", "Record")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Certification.Checkpoint, bts, err = msgp.ReadBytesBytes(bts, z.Certification.Checkpoint)
-				if err != nil {
-					err = msgp.WrapError(err, "Certification", "Checkpoint")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -366,19 +346,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Revocation == nil {
 				z.Revocation = new(revocationCommand)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revocation")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0002 > 0 {
 				bts, err = z.Revocation.Revocation.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Revocation", "Revocation")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				if msgp.IsNil(bts) {
@@ -397,10 +377,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -479,19 +459,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CRL == nil {
 				z.CRL = new(crlRecord)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CRL")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				z.CRL.Number, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CRL", "Number")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.CRL.ThisUpdate, bts, err = msgp.ReadInt64Bytes(bts)
@@ -499,7 +479,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "ThisUpdate")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				bts, err = z.CRL.NextEvent.UnmarshalMsg(bts)
@@ -507,10 +487,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "NextEvent")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -640,19 +620,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Reopening == nil {
 				z.Reopening = new(reopening)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reopening")
 				return
 			}
-			for zb0005 > 0 {
+			for zb0004 > 0 {
 				z.Reopening.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reopening", "LogNumber")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				bts, err = z.Reopening.EventEnd.UnmarshalMsg(bts)
@@ -660,7 +640,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reopening", "EventEnd")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Reopening.HaltReason, bts, err = msgp.ReadStringBytes(bts)
@@ -668,10 +648,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reopening", "HaltReason")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -684,13 +664,13 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevocationLimit")
 				return
 			}
-			z.RevocationLimit = mtc.Serial(zb0006)
+			z.RevocationLimit = mtc.Serial(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -711,16 +691,16 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RepeatedEvents")
 			return
 		}
-		if cap(z.RepeatedEvents) >= int(zb0007) {
-			z.RepeatedEvents = (z.RepeatedEvents)[:zb0007]
+		if cap(z.RepeatedEvents) >= int(zb0006) {
+			z.RepeatedEvents = (z.RepeatedEvents)[:zb0006]
 		} else {
-			z.RepeatedEvents = make([]sequencerapi.Event, zb0007)
+			z.RepeatedEvents = make([]sequencerapi.Event, zb0006)
 		}
 		for za0001 := range z.RepeatedEvents {
 			bts, err = z.RepeatedEvents[za0001].UnmarshalMsg(bts)
@@ -760,7 +740,7 @@ func (z *command) Msgsize() (s int) {
 	if z.Certification == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Certification.Record.Msgsize() + msgp.BytesPrefixSize + len(z.Certification.Checkpoint)
+		s += z.Certification.Msgsize()
 	}
 	if z.Landmark == nil {
 		s += msgp.NilSize

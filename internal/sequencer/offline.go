@@ -119,9 +119,9 @@ func (o *Offline) appendRun(now time.Time, run *sequencerapi.Run) error {
 // completeRecord adds the subtrees and the ranges to record. It may run concurrently with itself.
 func (o *Offline) completeRecord(record *sequencerapi.BatchRecord) (err error) {
 	origin := mtc.LogOrigin(o.signers[0].ID(), record.LogNumber)
-	record.Subtrees[0].Subtree, record.Subtrees[1].Subtree = mtc.CoverInterval(record.Start, record.End)
-	for side := range record.Subtrees {
+	for side, subtree := range sequencerapi.CoverBatch(record.Start, record.End) {
 		signed := &record.Subtrees[side]
+		signed.Subtree = subtree
 		if signed.Hash, err = o.machine.getCurrentStore().Tiles.HashSubtree(signed.Subtree); err != nil {
 			return err
 		}
@@ -160,7 +160,7 @@ func (o *Offline) AllocateLandmark(now time.Time) error {
 	if head.Size == latest.Size || latest.GetDelayToNext(now.UnixNano(), o.config.LandmarkInterval) > 0 {
 		return nil
 	}
-	_, hashes, err := proveInterval(log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
+	hashes, err := proveLandmark(log, latest.Size, &head)
 	if err != nil {
 		return err
 	}

@@ -66,6 +66,8 @@ type seal struct {
 type certification struct {
 	Record     sequencerapi.BatchRecord
 	Checkpoint []byte // the signed note for Record.End
+	// Root is that of the seal of size Record.End. In the commands of earlier releases it is zero, and that seal must be the last.
+	Root mtc.Hash
 }
 
 type revocationCommand struct {

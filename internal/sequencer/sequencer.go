@@ -7,6 +7,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ import (
 const (
 	// tickInterval paces retries, the check for due landmarks and CRLs, and Status.
 	tickInterval = 100 * time.Millisecond
+	// maxLinger is short because runScheduler batches the runs, and a seal follows them at once.
+	maxLinger = 2 * time.Millisecond
 	// maxWaitingRequests is far above the number of shards, readers and replicas, which wait for one
 	// reply at a time.
 	maxWaitingRequests = 4096
@@ -69,6 +72,7 @@ type Sequencer struct {
 // Start starts a replica, which joins its group in the background. It must be called on the loop.
 func Start(config Config) (*Sequencer, error) {
 	config.Limits = config.Limits.withDefaults()
+	config.Raft.Limits.MaxLinger = cmp.Or(config.Raft.Limits.MaxLinger, maxLinger)
 	loop := config.Raft.Loop
 	s := &Sequencer{
 		config: config, loop: loop, logger: config.Raft.Logger,

@@ -71,7 +71,7 @@ func (s *Sequencer) updateStatus() {
 		if err := l.checkAdmission(); err != nil {
 			status.Reason = err.Error()
 		}
-		for i, uploader := range l.uploaders {
+		for i, uploader := range l.certifier.uploaders {
 			if uploader != nil {
 				mirror := uploader.Status()
 				status.Mirrors = append(status.Mirrors, MirrorStatus{s.config.Mirrors[i].Verifier.ID(), mirror.CosignedSize, mirror.Excluded, mirror.Error})

@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// runInterval is the least time between two runs, which is small against a round of the sequencer.
-	runInterval = 50 * time.Millisecond
-	maxRunBytes = sequencerapi.MaxRunBytes / 4
-	callTimeout = 5 * time.Second
-	retryDelay  = 200 * time.Millisecond
+	// runInterval follows a reply without outcomes. The sequencer chooses the time between two runs, up to maxRunDelay.
+	runInterval, maxRunDelay = 50 * time.Millisecond, time.Second
+	maxRunBytes              = sequencerapi.MaxRunBytes / 4
+	callTimeout              = 5 * time.Second
+	retryDelay               = 200 * time.Millisecond
 	// retryRunBytes ends the run after one that timed out, which may still occupy a slow link. Each reply
 	// multiplies the limit by runGrowthFactor.
 	retryRunBytes, runGrowthFactor = 16 << 10, 4
@@ -89,14 +89,15 @@ func (s *submitter) submitRun() {
 	}
 	run.IsRestored = run.Epoch != s.state.GetLastStream().Epoch
 	s.submitting = true
+	startTime := s.loop.Monotonic()
 	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
-		delay := runInterval
+		var delay time.Duration
 		switch {
 		case err != nil:
 			s.logger.Debug("submitting a run failed", "error", err)
 			delay = retryDelay
-		case isFull:
-			delay = 0
+		case !isFull:
+			delay = max(startTime+min(reply.NextRunDelay, maxRunDelay)-s.loop.Monotonic(), 0)
 		}
 		s.after(delay, func() {
 			if err == nil {

@@ -1,12 +1,16 @@
 package mirrorclient
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -132,13 +136,29 @@ func (w stoppableWriter) Write(data []byte) (int, error) {
 	return w.writer.Write(data)
 }
 
+var storingWriters = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.NoCompression) // It fails only for an invalid level.
+	return writer
+}}
+
+// appendStoredMember appends data as a gzip member without compression.
+func appendStoredMember(destination, data []byte) []byte {
+	buffer, writer := bytes.NewBuffer(destination), storingWriters.Get().(*gzip.Writer)
+	defer storingWriters.Put(writer)
+	writer.Reset(buffer)
+	_, _ = writer.Write(data) // Writes to a bytes.Buffer do not fail.
+	_ = writer.Close()
+	return buffer.Bytes()
+}
+
 // writeUpload writes the header and at most packageLimit packages, holding one at a time. With
 // asMembers each part is a gzip member (RFC 1952, section 2.2), so that a full bundle goes out as it is
-// stored: it is compressed once, however many mirrors receive it. Otherwise nothing is compressed.
+// stored: it is compressed once, however many mirrors receive it. This function compresses nothing. An upload has at most
+// two partial bundles, and compressing them for each mirror was a tenth of the leader's CPU time.
 func writeUpload(body io.Writer, store *tilestore.Store, header *mirrorapi.UploadHeader, packageLimit int, asMembers bool) error {
 	appendPart := func(destination, part []byte) []byte { return append(destination, part...) }
 	if asMembers {
-		appendPart = tilestore.AppendGzipMember
+		appendPart = appendStoredMember
 	}
 	buffer := appendPart(nil, header.Marshal())
 	if _, err := body.Write(buffer); err != nil {

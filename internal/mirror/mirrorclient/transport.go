@@ -100,9 +100,10 @@ func NewHTTPTransport(prefix string) *HTTPTransport {
 func newConnectionPool(dialer *hostdial.Dialer) *http.Transport {
 	// HTTP/2 stays off: a timeout then closes the connection, so a dead one is never reused.
 	return &http.Transport{
-		DialContext:     dialer.DialContext,
-		IdleConnTimeout: idleTimeout,
-		WriteBufferSize: 2 * streamBufferSize,
+		DialContext:         dialer.DialContext,
+		IdleConnTimeout:     idleTimeout,
+		MaxIdleConnsPerHost: 4, // for add-checkpoint, two sign-subtree requests and a probe
+		WriteBufferSize:     2 * streamBufferSize,
 	}
 }
 

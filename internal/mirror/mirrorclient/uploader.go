@@ -37,16 +37,21 @@ const (
 	// minUploadDelay and maxUploadDelay bound Uploader.uploadDelay.
 	minUploadDelay = 10 * time.Millisecond
 	maxUploadDelay = 10 * time.Second
+	// maxSigningCount bounds the targets whose sign-subtree requests have no response.
+	maxSigningCount = 4
 )
 
 // Config configures an Uploader.
 type Config struct {
-	Loop       eventloop.Loop
-	Transport  Transport     // to the mirror's submission prefix
-	Verifier   *mtc.Verifier // the mirror's cosigner
-	Origin     string
-	Store      *tilestore.Store // holds every entry of every target
-	OnCosigned func(Result)     // runs on the loop, once per target, only while it is the newest
+	Loop      eventloop.Loop
+	Transport Transport     // to the mirror's submission prefix
+	Verifier  *mtc.Verifier // the mirror's cosigner
+	Origin    string
+	Store     *tilestore.Store // holds every entry of every target
+	// OnStored, if not nil, runs on the loop each time the mirror returns its cosignature of a target's checkpoint.
+	// It reports whether the subtrees are needed even if that target is not the newest.
+	OnStored   func(size uint64, signature mtc.NoteSignature) (needsSubtrees bool)
+	OnCosigned func(Result) // runs on the loop, at most once per target, in any order; it may be nil
 	// OnAhead, if not nil, runs on the loop each time the mirror claims a pending checkpoint beyond the newest target.
 	OnAhead func(claimedSize, targetSize uint64)
 	// OnInconsistent, if not nil, runs on the loop each time the mirror responds that a target does not extend its pending checkpoint.
@@ -80,14 +85,18 @@ type Status struct {
 // Uploader keeps one mirror up to date with the newest target. It holds no queue, only a cursor
 // into the tile store, so a slow mirror costs constant memory. Its methods run on the loop.
 //
-// One attempt is add-checkpoint, add-entries until the mirror cosigns, and sign-subtree. A new
-// target never cancels an attempt, because a slow mirror would then never finish one.
+// One attempt is add-checkpoint, and add-entries until the mirror cosigns. The sign-subtree requests that follow overlap
+// the next attempt. A new target never cancels an attempt, because a slow mirror would then never finish one. Such a
+// mirror skips to the newest target instead.
 type Uploader struct {
 	config Config
 	status Status
 
-	target   *Target // the newest; nil before the first
-	reported *Target // the last one passed to OnCosigned
+	target       *Target // the newest; nil before the first
+	isDeferred   bool    // no attempt is due for target
+	requested    *Target // the last one whose subtrees were requested; nil if that has failed
+	reported     *Target // requested, once it was passed to OnCosigned
+	signingCount int     // of targets with unanswered sign-subtree requests
 
 	// What is known of the mirror. Every 409 corrects it, backwards too.
 	pendingSize  uint64
@@ -102,7 +111,7 @@ type Uploader struct {
 
 	conflictCount   int
 	retryDelay      time.Duration
-	idle            bool          // up to date, with only the probe timer running
+	idle            bool          // no attempt is in progress or due, and the probe timer is running
 	cancelTimer     func()        // of the last retry, probe or upload timer
 	stopped         atomic.Bool   // also ends an upload in progress, off the loop
 	lastFailureTime time.Duration // monotonic
@@ -116,16 +125,30 @@ func NewUploader(config Config) *Uploader {
 	}
 }
 
-// SetTarget replaces the target. Sizes must not decrease.
+// SetTarget replaces the target, and uploads it after the attempt in progress. Sizes must not decrease.
 func (u *Uploader) SetTarget(target Target) {
+	u.DeferTarget(target)
+	u.Resume()
+}
+
+// DeferTarget replaces the target, but starts no attempt for it. The next retry or probe still uploads it.
+func (u *Uploader) DeferTarget(target Target) {
 	if u.target == nil {
 		u.pendingSize = target.Checkpoint.Size // A previous leader has most likely sent it; a 409 corrects this.
 	}
 	u.target = &target
-	if u.idle && !u.stopped.Load() {
+	u.isDeferred = true
+}
+
+// Resume uploads the target if it is deferred, and reports whether it was.
+func (u *Uploader) Resume() (wasDeferred bool) {
+	wasDeferred = u.isDeferred
+	u.isDeferred = false
+	if wasDeferred && u.idle && !u.stopped.Load() {
 		u.cancelTimer()
 		u.startAttempt()
 	}
+	return wasDeferred
 }
 
 // Stop ends the loop: an upload ends at its next package, no new request starts and OnCosigned is not called again.
@@ -154,7 +177,7 @@ type attempt struct {
 // startAttempt sends add-checkpoint for the newest target. If the mirror is up to date but distant,
 // add-entries follows before the response, which saves one of a round's three round trips.
 func (u *Uploader) startAttempt() {
-	u.idle = false
+	u.idle, u.isDeferred = false, false
 	started := &attempt{target: u.target, pendingCount: 1}
 	countResponse := func(err error) {
 		started.err = errors.Join(started.err, err)
@@ -255,7 +278,7 @@ func (u *Uploader) handleUploadReply(target *Target, reply uploadReply) {
 		u.resumeUpload(target, min(u.cursor, size), reply)
 	default:
 		u.cursor, u.status.CosignedSize = size, size
-		u.signSubtrees(target, reply.signature)
+		u.finishAttempt(target, reply.signature)
 	}
 }
 
@@ -274,44 +297,25 @@ func (u *Uploader) resumeUpload(target *Target, start uint64, reply uploadReply)
 	}
 }
 
-// signSubtrees requests both subtree cosignatures in parallel, if they are still of use.
-func (u *Uploader) signSubtrees(target *Target, checkpointSignature mtc.NoteSignature) {
-	if target != u.target || target == u.reported {
-		u.finishAttempt()
-		return
-	}
-	result := Result{Size: target.Checkpoint.Size, Subtrees: target.Subtrees, CheckpointSignature: checkpointSignature}
-	reference := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint, Signatures: []mtc.NoteSignature{checkpointSignature}}
-	remaining := len(target.Subtrees)
-	var failure error
-	for index, subtree := range target.Subtrees {
-		u.requestSubtreeSignature(reference, subtree, func(signature []byte, err error) {
-			result.SubtreeSignatures[index], failure = signature, errors.Join(failure, err)
-			if remaining--; remaining == 0 {
-				guardCallback(u, func(result Result) { u.report(target, result) })(result, failure)
-			}
-		})
-	}
-}
-
-func (u *Uploader) report(target *Target, result Result) {
-	if target == u.target {
-		u.reported = target
-		u.config.OnCosigned(result) // may call SetTarget or Stop
-	}
-	if !u.stopped.Load() {
-		u.finishAttempt()
-	}
-}
-
 // finishAttempt continues with a newer target, or else repeats this one periodically. While the log is idle, that finds
 // a mirror that has restarted with an old or empty disk, or has received a checkpoint which the CA has lost.
-func (u *Uploader) finishAttempt() {
-	if u.status.Error != "" {
-		u.config.Logger.Info("mirror recovered", "size", u.status.CosignedSize)
+func (u *Uploader) finishAttempt(target *Target, checkpointSignature mtc.NoteSignature) {
+	u.conflictCount = 0
+	needsSubtrees := u.config.OnStored != nil && u.config.OnStored(target.Checkpoint.Size, checkpointSignature) // may call SetTarget or Stop
+	isSuperseded := target != u.target && !u.isDeferred
+	switch {
+	case u.stopped.Load():
+		return
+	case target == u.reported || isSuperseded && !needsSubtrees:
+		u.recordSuccess()
+	case target == u.requested:
+	case u.signingCount >= maxSigningCount:
+		u.retryLater(fmt.Errorf("the sign-subtree requests of %d checkpoints have no response", u.signingCount))
+		return
+	default:
+		u.signSubtrees(target, checkpointSignature)
 	}
-	u.status.Error, u.conflictCount, u.retryDelay = "", 0, minRetryDelay
-	if u.target != u.reported {
+	if isSuperseded {
 		u.startAttempt()
 		return
 	}
@@ -319,14 +323,68 @@ func (u *Uploader) finishAttempt() {
 	u.cancelTimer = u.config.Loop.After(probeInterval, u.startAttempt)
 }
 
-// retryLater starts again at add-checkpoint, with the then newest target, after a backoff.
-func (u *Uploader) retryLater(err error) {
+// signSubtrees requests the subtree cosignatures of target in parallel.
+func (u *Uploader) signSubtrees(target *Target, checkpointSignature mtc.NoteSignature) {
+	u.requested = target
+	u.signingCount++
+	result := Result{Size: target.Checkpoint.Size, Subtrees: target.Subtrees, CheckpointSignature: checkpointSignature}
+	reference := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint, Signatures: []mtc.NoteSignature{checkpointSignature}}
+	remainingCount := len(target.Subtrees)
+	var failure error
+	for index, subtree := range target.Subtrees {
+		u.requestSubtreeSignature(reference, subtree, func(signature []byte, err error) {
+			result.SubtreeSignatures[index], failure = signature, errors.Join(failure, err)
+			if remainingCount--; remainingCount == 0 {
+				u.config.Loop.Post(func() { u.finishSigning(target, result, failure) }) // Empty subtrees complete within this call.
+			}
+		})
+	}
+}
+
+func (u *Uploader) finishSigning(target *Target, result Result, err error) {
+	u.signingCount--
+	if err != nil && target == u.requested {
+		u.requested = nil
+	}
+	switch {
+	case u.stopped.Load():
+	case err == nil:
+		if target == u.requested {
+			u.reported = target
+		}
+		u.recordSuccess()
+		if u.config.OnCosigned != nil {
+			u.config.OnCosigned(result)
+		}
+	case u.idle && u.requested == nil:
+		u.cancelTimer()
+		u.retryLater(err)
+	default:
+		u.recordFailure(err) // The subtrees of the newest target are requested already, or after the attempt in progress.
+	}
+}
+
+func (u *Uploader) recordSuccess() {
+	if u.status.Error != "" {
+		u.config.Logger.Info("mirror recovered", "size", u.status.CosignedSize)
+	}
+	u.status.Error = ""
+	u.retryDelay = minRetryDelay
+}
+
+func (u *Uploader) recordFailure(err error) {
 	if u.status.Error == "" {
 		u.config.Logger.Warn("upload to mirror failed; retrying", "error", err)
 	}
 	u.status.Error = err.Error()
 	u.status.FailureCount++
 	u.lastFailureTime = u.config.Loop.Monotonic()
+}
+
+// retryLater starts again at add-checkpoint, with the then newest target, after a backoff.
+func (u *Uploader) retryLater(err error) {
+	u.recordFailure(err)
+	u.idle = false
 	u.cursor, u.conflictCount = unknownCursor, 0
 	u.cancelTimer = u.config.Loop.After(u.retryDelay, u.startAttempt)
 	u.retryDelay = min(2*u.retryDelay, maxRetryDelay)

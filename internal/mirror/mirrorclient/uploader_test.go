@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -268,5 +269,40 @@ func TestRoundWithDistantMirrorTakesTwoRoundTrips(t *testing.T) {
 	cluster.Run(5 * cluster.Network.Latency)
 	if size := m.GetResultSize(); size != 1000 {
 		t.Fatalf("the result has size %d after 2.5 round trips, expected 1000", size)
+	}
+}
+
+func TestSubtreeRequestsOverlapTheNextUpload(t *testing.T) {
+	cluster, m := startCluster(t, 30, 1)
+	cluster.Network.Latency = 40 * time.Millisecond
+	cluster.Certify(10)
+	cluster.Seal(20)
+	cluster.Run(3 * cluster.Network.Latency)
+	cluster.Seal(30)
+	cluster.Run(5 * cluster.Network.Latency)
+	if len(m.Results) != 3 || m.GetResultSize() != 30 {
+		t.Fatalf("there are %d results up to size %d after 4 round trips, expected 3 up to size 30", len(m.Results), m.GetResultSize())
+	}
+}
+
+// Anyone can submit a published checkpoint to a mirror. That must not look like a checkpoint that the CA has lost.
+func TestDeferredTargetExplainsAPendingCheckpoint(t *testing.T) {
+	cluster, m := startCluster(t, 30, 1)
+	cluster.Certify(10)
+	paths := recordPaths(m)
+	cluster.Log.SealedSize.Store(30)
+	deferred := mirrorclient.Target{Checkpoint: cluster.Log.SignCheckpoint(30)}
+	m.Uploader.DeferTarget(deferred)
+	if cluster.Run(time.Second); len(*paths) > 0 {
+		t.Fatalf("a deferred target caused the requests %q", *paths)
+	}
+	request := mirrorapi.AddCheckpointRequest{
+		OldSize: 10, Checkpoint: deferred.Checkpoint, Proof: testutil.Must(cluster.Log.Store.ProveConsistency(mtc.Subtree{End: 10}, 30)),
+	}
+	response := httptest.NewRecorder()
+	m.Server.ServeHTTP(response, httptest.NewRequest(http.MethodPost, mirrorapi.PathAddCheckpoint, bytes.NewReader(request.Marshal())))
+	m.WaitForResult(30)
+	if status := m.Uploader.Status(); response.Code != http.StatusOK || status.FailureCount > 0 {
+		t.Fatalf("add-checkpoint has status %d, and the uploader has %+v, expected no failure", response.Code, status)
 	}
 }

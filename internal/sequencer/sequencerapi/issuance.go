@@ -75,6 +75,9 @@ type RunEntry struct {
 // That includes acknowledged entries, after an operator has restored the sequencer.
 type SubmitReply struct {
 	NextSequence uint64
+	// NextRunDelay is the time from the start of this call until the shard should send its next run, so that the runs
+	// of all shards arrive together, just before a seal. A shard with a backlog need not wait.
+	NextRunDelay time.Duration
 }
 
 // AwaitCertifiedRequest names the first entry whose outcome the shard does not know.
@@ -116,7 +119,7 @@ type Location struct {
 type BatchRecord struct {
 	LogNumber  uint16
 	Start, End uint64
-	Subtrees   [2]SignedSubtree // mtc.CoverInterval(Start, End)
+	Subtrees   [2]SignedSubtree // see IsCovered; they may start before Start
 	Ranges     []IndexRange     // the origins of the entries, from which a restore rebuilds high-water marks
 	// IsAbandoned marks the record that lets readers publish the end of an abandoned log. It has no cosignatures.
 	IsAbandoned bool

@@ -196,7 +196,7 @@ func waitForCheckpoint(ctx context.Context, logURL string, size uint64) (*mtc.Si
 		if err == nil && checkpoint.Size == size {
 			return checkpoint, nil
 		}
-		if err := timeutil.Sleep(ctx, runInterval); err != nil {
+		if err := timeutil.Sleep(ctx, retryDelay); err != nil {
 			return nil, fmt.Errorf("%s does not serve size %d: %w", logURL, size, err)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 const (
 	callTimeout = time.Minute
-	runInterval = 20 * time.Millisecond
+	retryDelay  = 20 * time.Millisecond
 	// maxRunSize keeps a run of generated entries below sequencerapi.MaxRunBytes.
 	maxRunSize = 8192
 	// maxUncertifiedRuns exceeds what the sequencer accepts ahead of its mirrors.
@@ -54,14 +54,16 @@ func (s *stream) getArrivalTime(sequence uint64) time.Time {
 	return s.startTime.Add(time.Duration(float64(sequence) / s.rate * float64(time.Second)))
 }
 
-// submitRuns sends one run at a time, with the entries that have arrived, and then its leaf hashes
+// submitRuns sends one run at a time, when the sequencer requests it, with the entries that have arrived, and then its leaf hashes
 // to submitted.
 func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) error {
 	var buffer loggen.EntryBuffer
+	var dueTime time.Time
 	for next := uint64(0); next < s.size; {
-		if err := timeutil.Sleep(ctx, time.Until(s.getArrivalTime(next).Add(runInterval))); err != nil {
+		if err := timeutil.Sleep(ctx, max(time.Until(s.getArrivalTime(next)), time.Until(dueTime))); err != nil {
 			return err
 		}
+		dueTime = time.Now()
 		end := min(1+uint64(time.Since(s.startTime).Seconds()*s.rate), next+maxRunSize, s.size)
 		entries := s.source.Generate(&buffer, s.firstIndex+next, s.firstIndex+end)
 		leafHashes, deadline := tilestore.HashEntries(entries), time.Now().Add(time.Hour).Unix()
@@ -70,8 +72,12 @@ func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) er
 			run.Entries[index] = sequencerapi.RunEntry{Entry: entry, LeafHash: leafHashes[index], Deadline: deadline}
 			s.byteCount += len(entry)
 		}
-		if err := s.submitRun(ctx, run); err != nil {
+		reply, err := s.submitRun(ctx, run)
+		if err != nil {
 			return fmt.Errorf("submit sequence numbers [%d, %d) of shard %d: %w", next, end, s.shard, err)
+		}
+		if len(entries) < maxRunSize {
+			dueTime = dueTime.Add(reply.NextRunDelay)
 		}
 		select {
 		case submitted <- leafHashes:
@@ -83,13 +89,13 @@ func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) er
 	return nil
 }
 
-func (s *stream) submitRun(ctx context.Context, run *sequencerapi.Run) error {
+func (s *stream) submitRun(ctx context.Context, run *sequencerapi.Run) (*sequencerapi.SubmitReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
-		_, err := sequencerapi.Submit.Call(s.sequencer, run, callTimeout)
-		if !errors.Is(err, rpc.ErrOverloaded) || timeutil.Sleep(ctx, runInterval) != nil {
-			return err
+		reply, err := sequencerapi.Submit.Call(s.sequencer, run, callTimeout)
+		if !errors.Is(err, rpc.ErrOverloaded) || timeutil.Sleep(ctx, retryDelay) != nil {
+			return reply, err
 		}
 	}
 }

@@ -31,9 +31,9 @@ const (
 	MinAge = shardapi.ValidationLifetime
 	// Period is the time over which the certificates were issued. The oldest is valid for another 15 hours.
 	Period = 6 * 24 * time.Hour
-	// RoundSize is the number of certificates in a round of 250 ms when 40 million are issued in Period. A smaller population
+	// RoundSize is the number of certificates in a round of the sequencer (456 ms) when 40 million are issued in Period. A smaller population
 	// has fewer rounds, not smaller ones, so that it stores as much for each certificate.
-	RoundSize = 20
+	RoundSize = 35
 	// landmarkInterval is the default of a production cluster.
 	landmarkInterval = time.Hour
 

@@ -48,6 +48,10 @@ type shape struct {
 	laterLogCount uint16
 	// readerNames are the machines that the sequencer's rollback check asks. Nil adds the recording readers.
 	readerNames []string
+	// mirrorDelays lengthen the round trips from the sequencer to each mirror, which makes rounds overlap.
+	mirrorDelays [mirrorCount]time.Duration
+	// roundInterval and maxRoundDuration are the sequencer's limits. 0 is the default.
+	roundInterval, maxRoundDuration time.Duration
 }
 
 func (s *shape) keepsWholeLog() bool { return s.raftLimits.RetainedLogBytes == wholeLogBytes }
@@ -59,10 +63,17 @@ func drawShape(random *rand.Rand) shape {
 	if segmentBytes >= 16<<10 {
 		retainedBytes = wholeLogBytes
 	}
-	return shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
+	drawn := shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
 		SegmentBytes: segmentBytes, RetainedLogBytes: retainedBytes, SnapshotChunkBytes: 512 << random.IntN(8),
 		HandoverDelay: 100 * time.Millisecond << random.IntN(5),
 	}, preferredID: random.Uint64N(6)}
+	drawn.roundInterval = 12 * time.Millisecond << random.IntN(5)
+	if random.IntN(2) == 0 {
+		for i := range drawn.mirrorDelays {
+			drawn.mirrorDelays[i] = 10 * time.Millisecond << random.IntN(5)
+		}
+	}
+	return drawn
 }
 
 // node is a machine and the role of its latest process. Only the fields of that role are set.
@@ -77,6 +88,8 @@ type node struct {
 	isAbsent bool
 	// interruptedUploader is a process whose uploads of entries to this mirror all break off.
 	interruptedUploader *simenv.Process
+	// subtreeFault makes this mirror store rounds without completing them.
+	subtreeFault subtreeFault
 }
 
 func (n *node) isReady() bool { return n.Process() != nil && n.replica.Status().Ready }
@@ -251,15 +264,16 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 			ID: c.ca.verifier.ID(), PublicKey: c.ca.key.Public(), NotBefore: epoch, NotAfter: epoch.AddDate(100, 0, 0),
 		})),
 		MirrorQuorum: mirrorQuorum, ListReaders: func() []rpc.Caller { return dialAll(p, c.shape.readerNames) }, LandmarkInterval: 2 * time.Second,
-		Limits: sequencer.Limits{MaxUncertifiedEntries: maxUncertifiedEntries},
+		Limits: sequencer.Limits{MaxUncertifiedEntries: maxUncertifiedEntries, RoundInterval: c.shape.roundInterval, MaxRoundDuration: c.shape.maxRoundDuration},
 	}
 	config.Tiles.FS, config.Tiles.Directory = p.FS, "/data/logs"
 	delete(config.Raft.Peers, config.Raft.ID)
 	for id, peer := range config.Raft.Peers {
 		config.Raft.Peers[id] = confirmationRecorder{peer, c.audit}
 	}
-	for _, m := range c.mirrors {
-		config.Mirrors = append(config.Mirrors, sequencer.Mirror{Verifier: m.key.verifier, Transport: c.dialMirror(p, m)})
+	for i, m := range c.mirrors {
+		transport := uploadTransport{c.dialMirror(p, m), p, m, c.shape.mirrorDelays[i]}
+		config.Mirrors = append(config.Mirrors, sequencer.Mirror{Verifier: m.key.verifier, Transport: transport})
 	}
 	started := requireValue(sequencer.Start(config))
 	n.sequencer, n.replica = started, started.Replica()

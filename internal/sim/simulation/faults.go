@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"syscall"
@@ -31,6 +32,7 @@ func listFaultKinds() []faultKind {
 		{"pause", (*faultInjector).pause},
 		{"partition", (*faultInjector).partition},
 		{"loss of the mirror quorum", (*faultInjector).isolateMirrors},
+		{"failed sign-subtree requests", (*faultInjector).failSubtreeRequests},
 		{"loss of readers", (*faultInjector).stopReaders},
 		{"loss of the only quorum", (*faultInjector).loseOnlyQuorum},
 		{"bad network", (*faultInjector).degradeNetwork},
@@ -117,6 +119,7 @@ func (f *faultInjector) stop() {
 	f.Network = simenv.NetworkConditions{Latency: f.Network.Latency}
 	for _, n := range f.listNodes() {
 		n.Disk.Intercept, n.WorkLatency = nil, time.Millisecond
+		n.subtreeFault = subtreesSigned
 		if n.key != nil {
 			n.key.intercept = nil
 		}
@@ -266,7 +269,7 @@ func (f *faultInjector) scheduleDiskError(n *node) {
 
 func (f *faultInjector) scheduleSignatureCrash(n *node) {
 	if n.key == nil {
-		return
+		n = cmp.Or(f.sequencers.findLeader(), f.mirrors[0])
 	}
 	countdown := f.Random.IntN(maxSignatureCountdown)
 	n.key.intercept = func() func() {

@@ -16,7 +16,7 @@ type observingHandler struct {
 }
 
 func (*observingHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return level >= slog.LevelInfo
+	return level >= slog.LevelDebug
 }
 
 func (h *observingHandler) Handle(ctx context.Context, record slog.Record) error {
@@ -29,7 +29,7 @@ func (h *observingHandler) Handle(ctx context.Context, record slog.Record) error
 		})
 		h.cluster.report("absence of panics", "%v %v", h.attributes, attributes)
 	}
-	if h.next == nil {
+	if h.next == nil || record.Level < slog.LevelInfo {
 		return nil
 	}
 	record.Time = time.Time{}

@@ -40,6 +40,7 @@ func (m *monitor) pollHead() {
 			m.report("I7", "the published size fell from %d to %d", m.published, size)
 		}
 		m.published = size
+		m.checkPublishedCheckpoint(&head.Logs[0])
 		m.checkBacklog()
 		m.checkExpiredSize(head.Logs[0].ExpiredSize)
 		m.checkedSize = max(m.checkedSize, head.Logs[0].ExpiredSize)
@@ -50,6 +51,17 @@ func (m *monitor) pollHead() {
 			m.fetchEvents(head.NextEvent)
 		}
 	})
+}
+
+// checkPublishedCheckpoint requires the root of a seal, in a note that the CA and a quorum of mirrors have signed.
+func (m *monitor) checkPublishedCheckpoint(head *sequencerapi.LogHead) {
+	if head.Size == 0 {
+		return
+	}
+	note, err := mtc.ParseSignedCheckpoint(head.Checkpoint)
+	if err != nil || note.Size != head.Size || note.Root != head.Root || head.Root != m.seals[head.Size].hash || len(note.Signatures) <= mirrorQuorum {
+		m.report("I4", "the head of size %d has the root %v and the note %.200q (error %v), but the seal is %v", head.Size, head.Root, head.Checkpoint, err, m.seals[head.Size])
+	}
 }
 
 // checkBacklog allows for the one run that crosses the limit.
@@ -80,6 +92,9 @@ func (a *auditor) checkBatchRecord(record *sequencerapi.BatchRecord) {
 		a.report("I4", "the batch record from index %d ended at %d, and now at %d", record.Start, end, record.End)
 	}
 	a.batchEnds[record.Start] = record.End
+	if !record.IsCovered() {
+		a.report("I4", "the batch record [%d, %d) has the subtrees %v and %v", record.Start, record.End, record.Subtrees[0].Subtree, record.Subtrees[1].Subtree)
+	}
 	for _, subtree := range record.Subtrees {
 		signerIDs := make(map[mtc.TrustAnchorID]bool)
 		for _, cosignature := range subtree.Cosignatures {

@@ -17,15 +17,15 @@ func listMutations() []mutation {
 	)
 	return []mutation{
 		{
-			"signing before the seal commit", "sequencer/leader_seal.go", "l.commitConfirmed(proposed, &command{Seal: proposed}, finish)",
+			"signing before the seal commit", "sequencer/certifier.go", "c.commitConfirmed(proposed, &command{Seal: proposed}, finish)",
 			`early := *proposed
-			early.Timestamp = uint64(l.loop.Now().Unix())
-			_, _ = l.signSeal(l.log, early, log.CertifiedSize)
-			l.commitConfirmed(proposed, &command{Seal: proposed}, finish)`,
+			early.Timestamp = uint64(c.loop.Now().Unix())
+			_, _ = c.signSeal(c.log, early, log.CertifiedSize)
+			c.commitConfirmed(proposed, &command{Seal: proposed}, finish)`,
 			".", "TestSeeds", "I1 violated",
 		},
 		{
-			"sealing without confirmation", "sequencer/leader_seal.go", "l.confirmRoot(tree, func(err error) {",
+			"sealing without confirmation", "sequencer/leadership.go", "l.confirmRoot(tree, func(err error) {",
 			"func(done func(error)) { done(nil) }(func(err error) {", ".", "TestSeeds", "I2 violated",
 		},
 		{
@@ -102,9 +102,9 @@ func listTimeMutations() []mutation {
 		{"no margin for signing", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now", sequencerTests, "TestEntriesWithTimes", "no time left"},
 		{"late signature ignored", deadlines, "checked.Deadline >= signedBy", "true", ".", "TestStopOfAllSequencers", "deadline violated"},
 		{"revoked entry delivered", "sequencer/handlers.go", "range found.revoked", "range found.revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
-		{"certification before the deadline check", "sequencer/leader_round.go", "|| l.getCheckedSize() < log.Seal.Size", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
-		{"stalled round never replaced", "sequencer/leader_seal.go", "&& !isStalled", "&& (!isStalled || true)", ".", "TestOrdersOutlast", "there was time to sign"},
-		{"signature never recorded", deadlines, "l.machine.CheckedSerial < checked &&", "l.machine.CheckedSerial < checked && false &&", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"certification before the deadline check", "sequencer/certifier.go", "|| open.checkpoint.Size > checkedSize", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
+		{"stalled round never replaced", "sequencer/certifier.go", "return isStalled ||", "return isStalled && false ||", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"signature never recorded", deadlines, "getOpenDuration() > quorumLossDelay", "getOpenDuration() < 0", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"order failed although signed in time", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "|| issuance.Deadline < s.stampTime.Unix()", ".", "TestOrdersOutlast", "was signed in time"},
 		{"delivered certificate revoked", deadlines, "max(l.checkedSize, l.machine.getCurrentLog().CertifiedSize)", "l.checkedSize", ".", "TestLongOutageRevokesNo", "revocation violated"},
 		{"null entry before the margin", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now+3*admissionMarginSeconds", ".", "TestWaitingEntryIsLogged", "became a null entry"},
@@ -114,7 +114,7 @@ func listTimeMutations() []mutation {
 		},
 		{"sequencer stamps with an unconfirmed clock", deadlines, "markUnavailable(s.loop.CheckClock())", "nil", ".", "TestSuspensionOfAll", "deadline violated"},
 		{"run without the shard's time", deadlines, "now, run.Time,", "now, 0,", ".", "TestUndetectedClockStep", "I5 violated"},
-		{"seal without a second clock", "sequencer/leader_seal.go", "reply.Time,", "0,", ".", "TestUndetectedClockStep", "timestamp violated"},
+		{"seal without a second clock", "sequencer/leadership.go", "reply.Time,", "0,", ".", "TestUndetectedClockStep", "timestamp violated"},
 		{"shard stamps with an unconfirmed clock", shardTime, "l.loop.CheckClock(); err != nil", "l.loop.CheckClock(); false", ".", "TestShardWithAWrongClock", "I5 violated"},
 		{"frontend's timestamps trusted", shardTime, "age > state.MaxTimestampAge || age < -state.MaxTimestampLead", "false", ".", "TestSeeds", "I5 violated"},
 		{"shard's time follows the clock back", shardTime, "case now.After(l.stampTime):", "default:", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
@@ -157,5 +157,5 @@ func listRollbackMutations() []mutation {
 }
 
 func listAllMutations() []mutation {
-	return slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations(), listArchiveMutations())
+	return slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations(), listArchiveMutations(), listRoundMutations())
 }

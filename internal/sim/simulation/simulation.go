@@ -5,6 +5,7 @@ package simulation
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime/debug"
 	"time"
 )
@@ -28,7 +29,9 @@ type Result struct {
 }
 
 // Run simulates one seed. Nodes and faults log to logHandler unless it is nil.
-func Run(seed uint64, logHandler slog.Handler) (result Result) {
+func Run(seed uint64, logHandler slog.Handler) Result { return runShaped(seed, logHandler, drawShape) }
+
+func runShaped(seed uint64, logHandler slog.Handler, drawShape func(*rand.Rand) shape) (result Result) {
 	c := newCluster(seed, logHandler)
 	defer func() {
 		if value := recover(); value != nil {

@@ -10,7 +10,7 @@ const testSeedCount = 60
 func TestSeeds(t *testing.T) {
 	expectedEvents := []string{
 		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
-		"handing over to the preferred replica", "failed entry", "null entry",
+		"handing over to the preferred replica", "failed entry", "null entry", "overlapping a round",
 	}
 	for _, kind := range listFaultKinds() {
 		expectedEvents = append(expectedEvents, "fault: "+kind.name)
@@ -20,7 +20,7 @@ func TestSeeds(t *testing.T) {
 
 // Each of these events occurs in a few percent of the seeds, and any change of the code shifts all schedules.
 func TestSeedsWithRareEvents(t *testing.T) {
-	checkSeeds(t, 1+testSeedCount, 400, "late entry", "replaced the damaged state database")
+	checkSeeds(t, 1+testSeedCount, 400, "late entry", "replaced the damaged state database", "certifying earlier rounds with a later one")
 }
 
 func TestRecoverySeeds(t *testing.T) {

@@ -37,6 +37,47 @@ func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient
 	}
 }
 
+// subtreeFault is what happens to the sign-subtree requests to a mirror.
+type subtreeFault int
+
+const (
+	subtreesSigned subtreeFault = iota
+	subtreesRejected
+	subtreesLost
+)
+
+// uploadTransport is the sequencer's transport to a mirror. It adds delay to each round trip.
+type uploadTransport struct {
+	mirrorclient.Transport
+	process *simenv.Process
+	target  *node
+	delay   time.Duration
+}
+
+func (t uploadTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	switch fault := t.target.subtreeFault; {
+	case request.Path == mirrorapi.PathSignSubtree && fault == subtreesRejected:
+		t.process.After(t.delay, func() { done(&mirrorclient.Response{StatusCode: http.StatusTooManyRequests}, nil) })
+	case request.Path == mirrorapi.PathSignSubtree && fault == subtreesLost:
+		t.process.After(request.Timeout, func() { done(nil, rpc.ErrUnavailable) })
+	case t.delay == 0:
+		t.Transport.Send(request, done)
+	default:
+		t.Transport.Send(request, func(response *mirrorclient.Response, err error) {
+			t.process.After(t.delay, func() { done(response, err) })
+		})
+	}
+}
+
+// failSubtreeRequests lets up to three mirrors store rounds for which they then sign no subtree.
+func (f *faultInjector) failSubtreeRequests(*node) {
+	for range 1 + f.Random.IntN(mirrorQuorum) {
+		target := f.mirrors[f.Random.IntN(mirrorCount)]
+		target.subtreeFault = subtreesRejected + subtreeFault(f.Random.IntN(2))
+		f.after(maxFaultLength, func() { target.subtreeFault = subtreesSigned })
+	}
+}
+
 // sealedSizeTransport stands in for a reader's GET /N/sealed-size. Readers use goroutines, so the
 // real one cannot run here.
 type sealedSizeTransport struct {

@@ -1,0 +1,233 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+// maxOpenRounds bounds the rounds that are signed but not certified, unless they have stalled.
+const maxOpenRounds = 3
+
+// certifier turns the entries of the current log into batch records. A round has four steps:
+//
+//  1. Seal. Another replica confirms the root (I2), and Raft commits it.
+//  2. Sign. Once the seal is recorded outside the group, the CA signs its checkpoint and a subtree (I1).
+//  3. Collect. Each mirror stores the entries and cosigns the checkpoint, and then the subtree (I3).
+//  4. Certify. The first quorum's cosignatures are committed as the batch record (I4).
+//
+// Rounds are pipelined. The next one is sealed when a quorum has stored the entries of the last, without waiting for the
+// subtree signatures or the record. A mirror still has only one upload in progress, so no queue forms, and a slow mirror
+// skips to the newest round.
+//
+// A round that some mirrors have skipped may never get a quorum. It need not: rounds are cumulative. The subtree of each
+// starts at or before the size that was certified when it was signed, so its record certifies the entries of all
+// earlier rounds too. Progress therefore depends only on the last round, and that reaches every mirror, because no further
+// one starts beyond maxOpenRounds.
+//
+// Nothing here survives the leadership. A new leader signs the last seal, and so covers all rounds that were open.
+type certifier struct {
+	*leadership
+	scheduler *runScheduler
+	uploaders mirrorUploaders
+	pacer     *uploadPacer
+	// rounds ascend by size, up to the size of the last seal. All but the last are open, or were when that was signed.
+	rounds []*round
+
+	sealTask, signTask, certifyTask task
+}
+
+// newCertifier passes the configuration of each uploader to setClaimCallbacks, which sets OnAhead and OnInconsistent.
+func newCertifier(l *leadership, setClaimCallbacks func(mirrorIndex int, config *mirrorclient.Config)) *certifier {
+	c := &certifier{leadership: l, scheduler: newRunScheduler(l)}
+	c.uploaders = l.newUploaders(l.log, func(mirrorIndex int, config *mirrorclient.Config) {
+		config.OnStored = func(size uint64, signature mtc.NoteSignature) bool {
+			return c.recordStored(mirrorIndex, size, signature)
+		}
+		config.OnCosigned = func(result mirrorclient.Result) { c.recordCosigned(mirrorIndex, &result) }
+		setClaimCallbacks(mirrorIndex, config)
+	})
+	c.pacer = newUploadPacer(c.uploaders)
+	return c
+}
+
+// getLastRound returns the last signed round, or nil.
+func (c *certifier) getLastRound() *round {
+	if len(c.rounds) == 0 {
+		return nil
+	}
+	return c.rounds[len(c.rounds)-1]
+}
+
+// listOpenRounds returns the signed rounds beyond the certified size.
+func (c *certifier) listOpenRounds() []*round {
+	open := c.rounds
+	for len(open) > 0 && open[0].checkpoint.Size <= c.machine.getCurrentLog().CertifiedSize {
+		open = open[1:]
+	}
+	return open
+}
+
+// findRound returns the round of size, or nil if it has been dropped.
+func (c *certifier) findRound(size uint64) *round {
+	if i := slices.IndexFunc(c.rounds, func(r *round) bool { return r.checkpoint.Size == size }); i >= 0 {
+		return c.rounds[i]
+	}
+	return nil
+}
+
+// getOpenDuration returns the age of the oldest open round, or 0.
+func (c *certifier) getOpenDuration() time.Duration {
+	if open := c.listOpenRounds(); len(open) > 0 {
+		return c.loop.Monotonic() - open[0].startTime
+	}
+	return 0
+}
+
+func (c *certifier) isLastSealSigned() bool {
+	last, sealedSize := c.getLastRound(), c.machine.getCurrentLog().Seal.Size
+	return sealedSize == 0 || last != nil && last.checkpoint.Size == sealedSize
+}
+
+// advanceSealing starts a round for all entries so far. mirrorSize is the size of the largest checkpoint that a mirror
+// had before this leadership.
+func (c *certifier) advanceSealing(mirrorSize uint64) {
+	log := c.machine.getCurrentLog()
+	if log.Size <= max(log.Seal.Size, log.CertifiedSize) || c.sealTask.running || !c.scheduler.requestSeal() {
+		return
+	}
+	// Mirrors reject a seal below a checkpoint that they have, so its round could never complete.
+	if log.Seal.Size > log.CertifiedSize && log.Seal.Size >= mirrorSize && !c.canOverlap() {
+		return
+	}
+	proposed := &seal{LogNumber: c.log.Number, Size: log.Size, Root: log.Root}
+	c.startTask(&c.sealTask, "seal", func(finish func(error)) {
+		c.scheduler.recordSeal()
+		c.commitConfirmed(proposed, &command{Seal: proposed}, finish)
+	})
+}
+
+// canOverlap reports whether a round may start while the last seal is not certified. Stalled rounds permit that too, so that
+// the entries behind them are signed before their deadlines. The leader admits no more runs then, which bounds those rounds.
+func (c *certifier) canOverlap() bool {
+	if !c.isLastSealSigned() {
+		return false
+	}
+	isStalled := c.getOpenDuration() > c.config.Limits.MaxRoundDuration
+	return isStalled || len(c.listOpenRounds()) < maxOpenRounds && c.config.hasQuorum(c.getLastRound().listStoringMirrors(), c.loop.Now())
+}
+
+// signLastSeal signs the last seal and gives it to the mirrors. The seal comes from the applied state, so it is
+// committed (I1). The caller has recorded it, so a deposed leader can only repeat a true statement.
+func (c *certifier) signLastSeal() {
+	log := *c.machine.getCurrentLog()
+	c.startTask(&c.signTask, "sign", func(finish func(error)) {
+		runOffLoop(c, func() (*round, error) { return c.signSeal(c.log, log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
+			signed.startTime = c.loop.Monotonic()
+			c.rounds = append(c.listOpenRounds(), signed)
+			if len(c.rounds) > 1 {
+				c.logger.Debug("overlapping a round", "size", log.Seal.Size)
+			}
+			c.pacer.addRound(signed)
+			signed.cancelHedge = c.after(c.pacer.hedgeDelay, c.advanceUploads)
+			finish(nil)
+		})
+	})
+}
+
+// advanceUploads gives the last round to the standby mirrors if the active ones are late, or no further round has followed.
+func (c *certifier) advanceUploads() {
+	now, last := c.loop.Monotonic(), c.getLastRound()
+	isLate := func(open *round) bool { return !open.isComplete && now >= open.startTime+c.pacer.hedgeDelay }
+	if last != nil && (now >= last.startTime+standbyInterval || slices.ContainsFunc(c.listOpenRounds(), isLate)) {
+		c.pacer.resumeUploads(now)
+	}
+}
+
+// recordStored implements mirrorclient.Config.OnStored.
+func (c *certifier) recordStored(mirrorIndex int, size uint64, signature mtc.NoteSignature) (needsSubtrees bool) {
+	stored := c.findRound(size)
+	if stored == nil || !c.isActive() {
+		return false
+	}
+	if stored.addCheckpointSignature(mirrorIndex, signature) {
+		c.postChange()
+	}
+	return !stored.isComplete && size > c.machine.getCurrentLog().CertifiedSize
+}
+
+// recordCosigned implements mirrorclient.Config.OnCosigned.
+func (c *certifier) recordCosigned(mirrorIndex int, result *mirrorclient.Result) {
+	cosigned := c.findRound(result.Size)
+	if cosigned == nil || !c.isActive() {
+		return
+	}
+	cosigned.subtreeSignatures[mirrorIndex] = &result.SubtreeSignatures
+	if selected := c.selectCosigners(cosigned); selected != nil && !cosigned.isComplete {
+		cosigned.isComplete = true
+		cosigned.cancelHedge()
+		c.pacer.recordCompletion(selected, c.loop.Monotonic()-cosigned.startTime)
+	}
+	c.postChange()
+}
+
+// selectCosigners returns a quorum of the mirrors that have cosigned the checkpoint and subtrees of signed, or nil.
+func (c *certifier) selectCosigners(signed *round) []bool {
+	return c.config.selectQuorum(signed.listCosigningMirrors(), c.loop.Now())
+}
+
+// advanceCertification commits the batch record of the newest round that a quorum has cosigned (I4). The late entries
+// below checkedSize are revoked.
+func (c *certifier) advanceCertification(checkedSize uint64) {
+	for i, open := range slices.Backward(c.listOpenRounds()) {
+		selected := c.selectCosigners(open)
+		if selected == nil || open.checkpoint.Size > checkedSize {
+			continue
+		}
+		c.startTask(&c.certifyTask, "certify", func(finish func(error)) {
+			if i > 0 {
+				c.logger.Debug("certifying earlier rounds with a later one", "count", i, "size", open.checkpoint.Size)
+			}
+			c.commitRecord(open, selected, finish)
+		})
+		return
+	}
+}
+
+func (c *certifier) commitRecord(complete *round, selected []bool, done func(error)) {
+	record := complete.buildRecord(c.log.Number, c.machine.getCurrentLog().CertifiedSize, c.config.Mirrors, selected)
+	var err error
+	record.Ranges, err = listSerialRanges(c.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	if err != nil {
+		done(err)
+		return
+	}
+	certified := &certification{Record: record, Checkpoint: complete.marshalNote(selected), Root: complete.checkpoint.Root}
+	c.commit(&command{Certification: certified}, func(err error) {
+		if err == nil {
+			c.metrics.roundSeconds.Observe((c.loop.Monotonic() - complete.startTime).Seconds())
+		}
+		done(err)
+	})
+}
+
+// checkProgress returns rpc.ErrOverloaded if the open rounds have stalled (I6).
+func (c *certifier) checkProgress() error {
+	duration := c.getOpenDuration()
+	isHealthy := func(uploader *mirrorclient.Uploader) bool { return uploader.Status().Error == "" }
+	if duration > c.config.Limits.MaxRoundDuration || duration > quorumLossDelay && !c.config.hasQuorum(c.uploaders.selectMirrors(isHealthy), c.loop.Now()) {
+		return fmt.Errorf("%w: fewer than %d mirrors have cosigned size %d within %v",
+			rpc.ErrOverloaded, c.config.MirrorQuorum, c.listOpenRounds()[0].checkpoint.Size, duration.Round(time.Second))
+	}
+	return nil
+}
+
+// isBlockedByMirrorErrors reports whether an open round is missing a quorum because requests to mirrors fail.
+func (c *certifier) isBlockedByMirrorErrors() bool {
+	isWorking := func(uploader *mirrorclient.Uploader) bool { return !uploader.IsFailing() }
+	return len(c.listOpenRounds()) > 0 && !c.config.hasQuorum(c.uploaders.selectMirrors(isWorking), c.loop.Now())
+}

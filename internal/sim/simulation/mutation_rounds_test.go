@@ -1,0 +1,24 @@
+package simulation
+
+func listRoundMutations() []mutation {
+	const certifier, uploads = "sequencer/certifier.go", "sequencer/uploads.go"
+	return []mutation{
+		{
+			"an earlier round publishes the last root", "sequencer/machine.go", "root, isSealed = certified.Root, true", "isSealed = true",
+			".", "TestSeeds", "I4 violated",
+		},
+		{
+			"rounds are not cumulative", certifier, "	log := *c.machine.getCurrentLog()\n",
+			"	log := *c.machine.getCurrentLog()\nif last := c.getLastRound(); last != nil { log.CertifiedSize = last.checkpoint.Size }\n",
+			".", "TestRoundWithoutAQuorum", "I4 violated",
+		},
+		{"rounds never overlap", certifier, "maxOpenRounds = 3", "maxOpenRounds = 1", ".", "TestRoundsOverlap", "expected at least"},
+		{"open rounds are unbounded", certifier, "len(c.listOpenRounds()) < maxOpenRounds &&", "", ".", "TestOpenRoundsAreBounded", "expected 3"},
+		{"no hedge for a late mirror", certifier, "!open.isComplete && now", "false && now", ".", "TestStandbyMirror", "expected at most"},
+		{
+			"a standby mirror's uploader has an old target", uploads, "uploader.DeferTarget(signed.getTarget())", "",
+			".", "TestStandbyMirror", "expected all",
+		},
+		{"runs are not collected", "sequencer/schedule.go", "s.awaitedShards[shard] = true", "_ = shard", ".", "TestRunsOfAllShards", "expected at most"},
+	}
+}
