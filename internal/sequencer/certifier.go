@@ -7,6 +7,8 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -38,7 +40,7 @@ type certifier struct {
 	// rounds ascend by size, up to the size of the last seal. All but the last are open, or were when that was signed.
 	rounds []*round
 
-	sealTask, signTask, certifyTask task
+	sealTask, signTask, certifyTask leadertask.Task
 }
 
 // newCertifier passes the configuration of each uploader to setClaimCallbacks, which sets OnAhead and OnInconsistent.
@@ -66,7 +68,7 @@ func (c *certifier) getLastRound() *round {
 // listOpenRounds returns the signed rounds beyond the certified size.
 func (c *certifier) listOpenRounds() []*round {
 	open := c.rounds
-	for len(open) > 0 && open[0].checkpoint.Size <= c.machine.getCurrentLog().CertifiedSize {
+	for len(open) > 0 && open[0].checkpoint.Size <= c.state.GetCurrentLog().CertifiedSize {
 		open = open[1:]
 	}
 	return open
@@ -89,25 +91,25 @@ func (c *certifier) getOpenDuration() time.Duration {
 }
 
 func (c *certifier) isLastSealSigned() bool {
-	last, sealedSize := c.getLastRound(), c.machine.getCurrentLog().Seal.Size
+	last, sealedSize := c.getLastRound(), c.state.GetCurrentLog().Seal.Size
 	return sealedSize == 0 || last != nil && last.checkpoint.Size == sealedSize
 }
 
 // advanceSealing starts a round for all entries so far. mirrorSize is the size of the largest checkpoint that a mirror
 // had before this leadership.
 func (c *certifier) advanceSealing(mirrorSize uint64) {
-	log := c.machine.getCurrentLog()
-	if log.Size <= max(log.Seal.Size, log.CertifiedSize) || c.sealTask.running || !c.scheduler.requestSeal() {
+	log := c.state.GetCurrentLog()
+	if log.Size <= max(log.Seal.Size, log.CertifiedSize) || c.sealTask.IsRunning() || !c.scheduler.requestSeal() {
 		return
 	}
 	// Mirrors reject a seal below a checkpoint that they have, so its round could never complete.
 	if log.Seal.Size > log.CertifiedSize && log.Seal.Size >= mirrorSize && !c.canOverlap() {
 		return
 	}
-	proposed := &seal{LogNumber: c.log.Number, Size: log.Size, Root: log.Root}
-	c.startTask(&c.sealTask, "seal", func(finish func(error)) {
+	proposed := &state.Seal{LogNumber: c.log.Number, Size: log.Size, Root: log.Root}
+	c.StartTask(&c.sealTask, "seal", func(finish func(error)) {
 		c.scheduler.recordSeal()
-		c.commitConfirmed(proposed, &command{Seal: proposed}, finish)
+		c.commitConfirmed(proposed, &state.Command{Seal: proposed}, finish)
 	})
 }
 
@@ -124,16 +126,16 @@ func (c *certifier) canOverlap() bool {
 // signLastSeal signs the last seal and gives it to the mirrors. The seal comes from the applied state, so it is
 // committed (I1). The caller has recorded it, so a deposed leader can only repeat a true statement.
 func (c *certifier) signLastSeal() {
-	log := *c.machine.getCurrentLog()
-	c.startTask(&c.signTask, "sign", func(finish func(error)) {
-		runOffLoop(c, func() (*round, error) { return c.signSeal(c.log, log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
+	log := c.state.GetCurrentLog()
+	c.StartTask(&c.signTask, "sign", func(finish func(error)) {
+		leadertask.RunOffLoop(c.Runner, func() (*round, error) { return c.signSeal(c.log, log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
 			signed.startTime = c.loop.Monotonic()
 			c.rounds = append(c.listOpenRounds(), signed)
 			if len(c.rounds) > 1 {
 				c.logger.Debug("overlapping a round", "size", log.Seal.Size)
 			}
 			c.pacer.addRound(signed)
-			signed.cancelHedge = c.after(c.pacer.hedgeDelay, c.advanceUploads)
+			signed.cancelHedge = c.After(c.pacer.hedgeDelay, c.advanceUploads)
 			finish(nil)
 		})
 	})
@@ -151,19 +153,19 @@ func (c *certifier) advanceUploads() {
 // recordStored implements mirrorclient.Config.OnStored.
 func (c *certifier) recordStored(mirrorIndex int, size uint64, signature mtc.NoteSignature) (needsSubtrees bool) {
 	stored := c.findRound(size)
-	if stored == nil || !c.isActive() {
+	if stored == nil || !c.IsActive() {
 		return false
 	}
 	if stored.addCheckpointSignature(mirrorIndex, signature) {
 		c.postChange()
 	}
-	return !stored.isComplete && size > c.machine.getCurrentLog().CertifiedSize
+	return !stored.isComplete && size > c.state.GetCurrentLog().CertifiedSize
 }
 
 // recordCosigned implements mirrorclient.Config.OnCosigned.
 func (c *certifier) recordCosigned(mirrorIndex int, result *mirrorclient.Result) {
 	cosigned := c.findRound(result.Size)
-	if cosigned == nil || !c.isActive() {
+	if cosigned == nil || !c.IsActive() {
 		return
 	}
 	cosigned.subtreeSignatures[mirrorIndex] = &result.SubtreeSignatures
@@ -188,7 +190,7 @@ func (c *certifier) advanceCertification(checkedSize uint64) {
 		if selected == nil || open.checkpoint.Size > checkedSize {
 			continue
 		}
-		c.startTask(&c.certifyTask, "certify", func(finish func(error)) {
+		c.StartTask(&c.certifyTask, "certify", func(finish func(error)) {
 			if i > 0 {
 				c.logger.Debug("certifying earlier rounds with a later one", "count", i, "size", open.checkpoint.Size)
 			}
@@ -199,15 +201,15 @@ func (c *certifier) advanceCertification(checkedSize uint64) {
 }
 
 func (c *certifier) commitRecord(complete *round, selected []bool, done func(error)) {
-	record := complete.buildRecord(c.log.Number, c.machine.getCurrentLog().CertifiedSize, c.config.Mirrors, selected)
+	record := complete.buildRecord(c.log.Number, c.state.GetCurrentLog().CertifiedSize, c.config.Mirrors, selected)
 	var err error
-	record.Ranges, err = listSerialRanges(c.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	record.Ranges, err = state.ListSerialRanges(c.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
 	if err != nil {
 		done(err)
 		return
 	}
-	certified := &certification{Record: record, Checkpoint: complete.marshalNote(selected), Root: complete.checkpoint.Root}
-	c.commit(&command{Certification: certified}, func(err error) {
+	certified := &state.Certification{Record: record, Checkpoint: complete.marshalNote(selected), Root: complete.checkpoint.Root}
+	c.commit(&state.Command{Certification: certified}, func(err error) {
 		if err == nil {
 			c.metrics.roundSeconds.Observe((c.loop.Monotonic() - complete.startTime).Seconds())
 		}

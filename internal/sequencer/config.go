@@ -7,8 +7,8 @@ import (
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
-	"heliotrope.example/mtca/mtc"
 )
 
 // Config configures one replica of the sequencer.
@@ -43,14 +43,8 @@ type Config struct {
 	Limits            Limits
 }
 
-// InitialLog describes entries that every node's store holds before the first start, such as a
-// generated log. They count as certified and expired. It must be the same on all replicas.
-type InitialLog struct {
-	Size uint64
-	Root mtc.Hash
-	// Directory, if not empty, is a tile store with those entries, for a replica that starts empty after its peers have pruned them.
-	Directory string
-}
+// InitialLog describes entries that every node's store contains before the first start.
+type InitialLog = state.InitialLog
 
 // Limits are the bounds of rounds and of admission (I6). A zero field has its default.
 type Limits struct {

@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -58,7 +56,7 @@ func handleAsLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, method *rpc.
 // postToLeader runs handle on the loop if this replica leads, and otherwise replies with an error.
 func postToLeader[Reply any](s *Sequencer, reply func(*Reply, error), handle func(*leader)) {
 	s.loop.Post(func() {
-		if s.leader == nil || !s.leader.isActive() {
+		if s.leader == nil || !s.leader.IsActive() {
 			reply(nil, s.newNotLeaderError())
 			return
 		}
@@ -96,7 +94,7 @@ func withCurrentState[Request, Reply any](handler func(*leader, *Request, func(*
 			switch {
 			case err != nil:
 				reply(nil, err)
-			case !l.isActive():
+			case !l.IsActive():
 				reply(nil, l.newNotLeaderError())
 			default:
 				handler(l, request, reply)
@@ -113,135 +111,25 @@ func markUnavailable(err error) error {
 	return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 }
 
-// handleSubmit proposes encoded, which is the command for run.
-func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(*sequencerapi.SubmitReply, error)) {
-	entryCount := uint64(len(run.Entries))
-	if entryCount > sequencerapi.MaxRunEntries || run.FirstSequence > mtc.MaxTreeSize {
-		reply(nil, newRejection("run has %d entries from sequence number %d; the limits are %d and %d",
-			entryCount, run.FirstSequence, sequencerapi.MaxRunEntries, uint64(mtc.MaxTreeSize)))
-		return
-	}
-	if err := l.checkAdmission(); err != nil {
-		l.metrics.refusedRuns.Inc()
-		reply(nil, err)
-		return
-	}
-	late, err := l.machine.listLateClaims(l.replica.State(), run)
-	if err != nil {
-		reply(nil, markUnavailable(err))
-		return
-	}
-	id, interval := newStreamID(run.Shard, run.Epoch), sequenceInterval{run.FirstSequence, run.FirstSequence + entryCount}
-	if len(late) > 0 { // The entries before run claim first.
-		mark, err := readRecord[stream](l.replica.State(), makeStreamKey(id))
-		if err != nil {
-			reply(nil, markUnavailable(err))
-			return
-		}
-		if run.FirstSequence > mark.NextSequence && !l.machine.maySkipSequences(mark, l.loop.Now().Unix()) {
-			reply(&sequencerapi.SubmitReply{NextSequence: mark.NextSequence}, nil)
-			return
-		}
-	}
-	l.proposedEntryCount += entryCount
-	nextRunDelay := l.certifier.scheduler.scheduleRun(run.Shard, entryCount)
-	finish := func(result any, err error) {
-		l.proposedEntryCount -= entryCount
-		if err == nil {
-			result.(*sequencerapi.SubmitReply).NextRunDelay = nextRunDelay
-			err = markUnavailable(l.recordUnmappedRun(id, interval))
-		}
-		replyWithResult(reply)(result, err)
-	}
-	propose := func(done func()) {
-		l.revokeLateEntries(late, func(err error) {
-			if err != nil {
-				finish(nil, err)
-				done()
-				return
-			}
-			l.proposeEncoded(encoded, func(result any, err error) {
-				finish(result, err)
-				done()
-			})
-		})
-	}
-	l.certifier.scheduler.addRun(scheduledRun{propose: propose, fail: func(err error) { finish(nil, err) }})
-}
-
-func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
-	var outcomes []outcome
-	var err error
-	var examinedAt mtc.Serial
-	id := newStreamID(request.Shard, request.Epoch)
-	l.longPolls.Wait(func() bool {
-		if l.leader == nil {
-			err = l.newNotLeaderError()
-			return true
-		}
-		// Apart from a recovery, which the timeout covers, only a certification adds outcomes.
-		if certified := mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().CertifiedSize); certified != examinedAt {
-			examinedAt = certified
-			outcomes, err = l.machine.listOutcomes(l.replica.State(), id, request.FirstSequence, l.leader.unmappedRuns[id])
-		}
-		return err != nil || len(outcomes) > 0
-	}, func(bool) {
-		if err != nil || len(outcomes) == 0 {
-			reply(&sequencerapi.AwaitCertifiedReply{}, err)
-			return
-		}
-		store := l.machine.store
-		l.loop.Go(func() { reply(readSpans(store, outcomes)) }, func() {})
-	})
-}
-
-func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCertifiedReply, error) {
-	spans := make([]sequencerapi.Span, len(outcomes))
-	for i, found := range outcomes {
-		spans[i] = sequencerapi.Span{FirstSequence: found.FirstSequence, FirstSerial: found.FirstSerial}
-		if found.abandoned {
-			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
-			continue
-		}
-		var err error
-		start := found.FirstSerial.Index()
-		spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count)
-		if errors.Is(err, tilestore.ErrPruned) { // Only a landmark marks entries as expired, and a quiet log has none.
-			spans[i].LeafHashes, spans[i].IsPruned = make([]mtc.Hash, found.Count), true
-		} else if err != nil {
-			return nil, markUnavailable(err)
-		}
-		for offset, hash := range spans[i].LeafHashes {
-			if found.expired && hash != mtc.HashLeaf(mtc.NullEntry()) {
-				spans[i].LeafHashes[offset] = mtc.Hash{}
-			}
-		}
-		for _, serial := range found.revoked {
-			spans[i].LeafHashes[serial-found.FirstSerial] = mtc.Hash{}
-		}
-	}
-	return &sequencerapi.AwaitCertifiedReply{Spans: spans}, nil
-}
-
 func (l *leader) handleLocateSerial(request *sequencerapi.SerialRequest, reply func(*sequencerapi.Location, error)) {
 	replyLinearizably(l, reply, func() (*sequencerapi.Location, error) {
-		ranges, err := listSerialRanges(l.replica.State(), request.Serial, max(request.Serial, request.Serial+1))
+		ranges, err := state.ListSerialRanges(l.replica.State(), request.Serial, max(request.Serial, request.Serial+1))
 		location, logNumber := sequencerapi.Locate(ranges, request.Serial), request.Serial.LogNumber()
-		location.IsOriginUnknown = !location.Found && logNumber > 0 && logNumber <= l.machine.getLogNumber() &&
-			request.Serial.Index() < l.machine.Logs[logNumber-1].Size
+		location.IsOriginUnknown = !location.Found && logNumber > 0 && logNumber <= l.state.GetLogNumber() &&
+			request.Serial.Index() < l.state.GetLog(logNumber).Size
 		return &location, markUnavailable(err)
 	})
 }
 
 func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
 	s.confirmations.Wait(func() bool {
-		return s.loaded && request.LogNumber == s.machine.getLogNumber() && request.Size <= s.machine.getCurrentLog().Size
+		return s.loaded && request.LogNumber == s.state.GetLogNumber() && request.Size <= s.state.GetCurrentLog().Size
 	}, func(ready bool) {
 		if !ready {
 			reply(nil, fmt.Errorf("%w: this replica has not applied size %d of log %d", rpc.ErrUnavailable, request.Size, request.LogNumber))
 			return
 		}
-		root, err := s.machine.getCurrentStore().Tiles.Root(request.Size)
+		root, err := s.state.GetCurrentStore().Tiles.Root(request.Size)
 		confirmation := &sequencerapi.ConfirmReply{Root: root}
 		if now, clockErr := s.readClock(); clockErr == nil {
 			confirmation.Time = now
@@ -273,33 +161,26 @@ func (l *leader) handleGetHead(request *sequencerapi.HeadRequest, reply func(*se
 // getHeadVersion sums everything in the head that changes, all of which only grows within one
 // leadership. An expired size changes only with a landmark, which is an event.
 func (s *Sequencer) getHeadVersion() uint64 {
-	version := uint64(s.machine.NextEvent) + s.getCRLNumber()
-	for _, head := range s.machine.published {
+	version := uint64(s.state.GetNextEvent())
+	for _, head := range s.state.ListPublished() {
 		version += head.Size
 	}
 	if s.leader != nil {
-		version += s.leader.supplements.changeCount
+		version += s.leader.crls.GetNumber() + s.leader.supplements.changeCount
 	}
 	return version
 }
 
-func (s *Sequencer) getCRLNumber() uint64 {
-	if s.leader == nil || s.leader.crls == nil {
-		return 0
-	}
-	return s.leader.crls.Number
-}
-
 func (s *Sequencer) buildHead() *sequencerapi.Head {
 	head := &sequencerapi.Head{
-		Version: s.getHeadVersion(), Logs: slices.Clone(s.machine.published), NextEvent: s.machine.NextEvent,
-		CRLNumber: s.getCRLNumber(), LandmarkInterval: int64(s.config.LandmarkInterval),
+		Version: s.getHeadVersion(), Logs: s.state.ListPublished(), NextEvent: s.state.GetNextEvent(),
+		CRLNumber: s.leader.crls.GetNumber(), LandmarkInterval: int64(s.config.LandmarkInterval),
 	}
 	for i := range head.Logs {
 		if head.Logs[i].Size == 0 {
 			head.Logs[i].Root = mtc.HashEmpty()
 		}
-		head.Logs[i].ExpiredSize, head.Logs[i].RetainedCount = s.machine.Logs[i].ExpiredSize, s.machine.Logs[i].RetainedCount
+		head.Logs[i].ExpiredSize, head.Logs[i].RetainedCount = s.state.GetLog(uint16(i+1)).ExpiredSize, s.state.GetLog(uint16(i+1)).RetainedCount
 		head.Logs[i].Checkpoint = s.leader.supplements.getPublishedNote(uint16(i+1), &head.Logs[i])
 	}
 	return head
@@ -310,20 +191,32 @@ func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply fu
 		reply(nil, err)
 		return
 	}
-	list, err := listEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
+	list, err := state.ListEvents(l.replica.State(), request.Start, min(request.End, l.state.GetNextEvent()))
 	reply(list, markUnavailable(err))
 }
 
-func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*sequencerapi.CRLReply, error)) {
-	crls := l.findCRLs(request.Number)
-	if crls == nil || request.Partition >= sequencerapi.CRLPartitionCount {
-		reply(nil, newRejection("partition %d of CRL number %d is not current", request.Partition, request.Number))
-		return
+// checkHistory returns nil if this replica leads with a state that was not rolled back.
+func (s *Sequencer) checkHistory() error {
+	switch l := s.leader; {
+	case l == nil || !l.IsActive():
+		return s.newNotLeaderError()
+	case l.halted:
+		return s.state.NewHaltError()
+	case l.getPhase() == phaseCheckingHistory:
+		return fmt.Errorf("%w: %s", rpc.ErrUnavailable, l.detector.describeHistoryCheck())
 	}
-	reply(l.selectDocumentPart(crls.partitions[request.Partition], request.Offset), nil)
+	return nil
 }
 
-func (l *leader) selectDocumentPart(document []byte, offset uint64) *sequencerapi.CRLReply {
-	data := document[min(offset, uint64(len(document))):]
-	return &sequencerapi.CRLReply{Size: uint64(len(document)), Data: data[:min(len(data), l.config.Limits.DocumentPartBytes)]}
+// handleAsVerifiedLeader is handleAsLeader for a method whose answer would be wrong after a rollback.
+func handleAsVerifiedLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, method *rpc.Method[Request, Reply],
+	handler func(*leader, *Request, func(*Reply, error)),
+) {
+	handleAsLeader(s, mux, method, func(l *leader, request *Request, reply func(*Reply, error)) {
+		if err := s.checkHistory(); err != nil {
+			reply(nil, err)
+			return
+		}
+		handler(l, request, reply)
+	})
 }

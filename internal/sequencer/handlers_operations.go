@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -15,20 +16,7 @@ import (
 const maxExplanationURLBytes = 2048
 
 func newRejection(format string, arguments ...any) error {
-	return newRefusal(rpc.ErrRejected, format, arguments...).error
-}
-
-// proposeChecked proposes c only after the rollback check, so that no event takes the position of
-// a lost one.
-func (l *leader) proposeChecked(c *command, done func(any, error)) {
-	switch {
-	case l.halted:
-		done(nil, l.machine.refuseHalted().error)
-	case !l.check.passed:
-		done(nil, fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors", rpc.ErrUnavailable, l.config.MirrorQuorum))
-	default:
-		l.propose(c, done)
-	}
+	return fmt.Errorf("%w: %s", rpc.ErrRejected, fmt.Sprintf(format, arguments...))
 }
 
 func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*sequencerapi.RevokeReply, error)) {
@@ -37,11 +25,11 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 	case !sequencerapi.IsRevocationReason(request.Reason) || request.BlockKey && request.Reason != sequencerapi.ReasonKeyCompromise:
 		reply(nil, newRejection("revocation reason %d is not allowed here", request.Reason))
 		return
-	case logNumber == 0 || logNumber > l.machine.getLogNumber() || index >= l.machine.Logs[logNumber-1].Size:
+	case logNumber == 0 || logNumber > l.state.GetLogNumber() || index >= l.state.GetLog(logNumber).Size:
 		reply(nil, newRejection("%s is not in the log", request.Serial.Describe()))
 		return
 	}
-	log := l.machine.store.GetLog(logNumber)
+	log := l.state.GetStore(logNumber)
 	var entry []byte
 	var err error
 	l.loop.Go(func() { entry, err = log.ReadEntry(index, request.ExpectedEntry) }, func() {
@@ -49,7 +37,7 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 			reply(nil, newRejection("%s has expired and is pruned", request.Serial.Describe()))
 		} else if err != nil {
 			reply(nil, markUnavailable(err))
-		} else if !l.isActive() {
+		} else if !l.IsActive() {
 			reply(nil, l.newNotLeaderError())
 		} else {
 			l.revokeEntry(request, entry, reply)
@@ -63,13 +51,13 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 		reply(nil, newRejection("%s is not a certificate: %v", request.Serial.Describe(), err))
 		return
 	}
-	revocation := &revocationCommand{Revocation: sequencerapi.Revocation{
+	revocation := &state.RevocationCommand{Revocation: sequencerapi.Revocation{
 		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID, IsByOperator: request.IsByOperator,
 	}}
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash, IsByOperator: request.IsByOperator}
 	}
-	l.proposeChecked(&command{Revocation: revocation}, func(result any, err error) {
+	l.detector.proposeChecked(&state.Command{Revocation: revocation}, func(result any, err error) {
 		if request.BlockKey && err == nil {
 			l.updateStatus() // After the reply, UnscannedKeyCount must include the key.
 		}
@@ -80,7 +68,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 // checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
 // bound would otherwise affect future certificates.
 func (l *leader) checkSerialRange(start, end mtc.Serial) error {
-	next := mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().Size)
+	next := mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().Size)
 	if start.LogNumber() == 0 || start >= end || end > next {
 		return newRejection("the range from %s to before %s is empty or not issued; the next certificate is %s", start.Describe(), end.Describe(), next.Describe())
 	}
@@ -92,7 +80,7 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 		reply(nil, err)
 		return
 	}
-	l.proposeChecked(&command{MergedRange: revoked}, replyWhenListed(l, reply))
+	l.detector.proposeChecked(&state.Command{MergedRange: revoked}, replyWhenListed(l, reply))
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
@@ -100,8 +88,8 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 	if window.WindowStart >= window.WindowEnd {
 		err = errors.Join(err, newRejection("the renewal window must end after its start"))
 	}
-	if l.machine.countRenewalWindows() >= maxRenewalWindows {
-		err = errors.Join(err, newRejection("the limit of %d renewal windows with unexpired certificates is reached", maxRenewalWindows))
+	if l.state.CountRenewalWindows() >= state.MaxRenewalWindows {
+		err = errors.Join(err, newRejection("the limit of %d renewal windows with unexpired certificates is reached", state.MaxRenewalWindows))
 	}
 	if explanation := window.ExplanationURL; explanation != "" {
 		parsed, parseErr := url.Parse(explanation)
@@ -113,8 +101,8 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 		reply(nil, err)
 		return
 	}
-	window.NextSerial = mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().Size)
-	l.proposeChecked(&command{RenewalWindow: window}, replyWithResult(reply))
+	window.NextSerial = mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().Size)
+	l.detector.proposeChecked(&state.Command{RenewalWindow: window}, replyWithResult(reply))
 }
 
 // handleMoveToNextLog holds back runs until the log is complete. If that takes longer than a long
@@ -129,9 +117,9 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 	case l.halted && request.Abandon && !request.IsSalvaged:
 		reply(nil, newRejection("the sequencer has halted, and what it lost of log %d is not restored yet", l.log.Number))
 		return
-	case l.halted || l.history.isVerified:
+	case l.getPhase() != phaseCheckingHistory:
 	case request.Abandon: // The log may have lost state, which only a halted sequencer takes back.
-		l.propose(&command{HaltReason: "the operator is closing a log whose rollback is not ruled out"}, func(_ any, err error) {
+		l.propose(&state.Command{HaltReason: "the operator is closing a log whose rollback is not ruled out"}, func(_ any, err error) {
 			reply(nil, cmp.Or(err, newRejection("the sequencer has halted, because a rollback of log %d is not ruled out", request.LogNumber)))
 		})
 		return
@@ -139,15 +127,17 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		reply(nil, l.checkHistory())
 		return
 	}
-	move := func(bool) { l.propose(&command{NextLog: request}, replyWithResult(reply)) }
+	move := func(bool) { l.propose(&state.Command{NextLog: request}, replyWithResult(reply)) }
 	if l.halted || request.LogNumber != l.log.Number {
 		move(true)
 		return
 	}
 	if request.Abandon {
 		l.abandonDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
-		l.longPolls.Wait(func() bool { return !l.isActive() || !l.certifier.certifyTask.running && !l.needsLandmark() }, func(bool) {
-			if !l.isActive() { // It may have halted.
+		l.longPolls.Wait(func() bool {
+			return !l.IsActive() || !l.certifier.certifyTask.IsRunning() && !l.landmarks.needsLandmark()
+		}, func(bool) {
+			if !l.IsActive() { // It may have halted.
 				reply(nil, l.newNotLeaderError())
 				return
 			}
@@ -157,6 +147,6 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		return
 	}
 	l.drainDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
-	l.longPolls.Wait(func() bool { return !l.isActive() || l.proposedEntryCount == 0 && l.machine.isComplete() }, move)
+	l.longPolls.Wait(func() bool { return !l.IsActive() || l.proposedEntryCount == 0 && l.state.IsComplete() }, move)
 	l.advance()
 }

@@ -1,38 +1,44 @@
 package sequencer
 
 import (
-	"encoding/binary"
-	"math"
-
-	"github.com/cockroachdb/pebble/v2"
-
-	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
+	"heliotrope.example/mtca/mtc"
 )
 
 func (l *leader) handleGetShardPosition(request *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 	replyLinearizably(l, reply, func() (*sequencerapi.ShardPosition, error) {
-		accounts, err := readCopyPosition(l.replica.State(), request.Shard)
-		if err != nil {
-			return nil, markUnavailable(err)
-		}
-		position := &sequencerapi.ShardPosition{Accounts: *accounts}
-		for i := range l.machine.Logs {
-			if int(request.Shard) < l.machine.Logs[i].ShardCount {
-				position.LostLogNumber = uint16(i + 1)
-			}
-		}
-		lower, last := makeStreamKey(newStreamID(request.Shard, 0)), makeStreamKey(newStreamID(request.Shard, math.MaxUint16))
-		err = visitKeys(l.replica.State(), lower, append(last, 0), func(iterator *pebble.Iterator) error {
-			if !iterator.Last() {
-				return nil
-			}
-			mark, err := rpc.Decode[stream](iterator.Value())
-			if err == nil {
-				position.Epoch, position.NextSequence = binary.BigEndian.Uint16(iterator.Key()[len(last)-2:]), mark.NextSequence
-			}
-			return err
-		})
+		position, err := l.state.ReadShardPosition(l.replica.State(), request.Shard)
 		return position, markUnavailable(err)
+	})
+}
+
+func (l *leader) handleListAccounts(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {
+	replyLinearizably(l, reply, func() (*sequencerapi.AccountPage, error) {
+		page, err := state.ListAccounts(l.replica.State(), request)
+		return page, markUnavailable(err)
+	})
+}
+
+// handleGetSealedSize signs the size of the last committed seal (I1), which it reads after the nonces
+// of the request were chosen.
+func (l *leader) handleGetSealedSize(request *sequencerapi.SealedSizeRequest, reply func(*sequencerapi.SealedSizeReply, error)) {
+	l.replica.Read(func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		sealed := new(sequencerapi.SealedSizeReply)
+		if request.LogNumber != 0 && request.LogNumber <= l.state.GetLogNumber() {
+			sealed.Size = l.state.GetLog(request.LogNumber).Seal.Size
+		}
+		if request.NonceRoot == (mtc.Hash{}) {
+			reply(sealed, nil)
+			return
+		}
+		l.loop.Go(func() {
+			sealed.Signature, err = mirrorapi.SignSealedSize(l.signer, mtc.LogOrigin(l.ca.ID, request.LogNumber), sealed.Size, request.NonceRoot)
+		}, func() { reply(sealed, markUnavailable(err)) })
 	})
 }

@@ -5,25 +5,28 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
 // handleAwaitHistoryCheck keeps waiver only for this leadership, so that it covers no later loss.
 func (l *leader) handleAwaitHistoryCheck(waiver *sequencerapi.Waiver, reply func(*sequencerapi.HistoryStatus, error)) {
-	if !l.halted && !l.history.isVerified && waiver.LogNumber == l.log.Number {
-		l.history.waiver = *waiver
+	if l.getPhase() == phaseCheckingHistory && waiver.LogNumber == l.log.Number {
+		l.detector.history.waiver = *waiver
 		l.advance()
 	}
-	isDecided := func() bool { return l.halted || l.history.isVerified && l.check.contradictionCount == 0 }
-	l.longPolls.Wait(func() bool { return !l.isActive() || isDecided() }, func(bool) {
+	isDecided := func() bool {
+		return l.halted || l.detector.history.isVerified && l.detector.check.contradictionCount == 0
+	}
+	l.longPolls.Wait(func() bool { return !l.IsActive() || isDecided() }, func(bool) {
 		replyLinearizably(l, reply, func() (*sequencerapi.HistoryStatus, error) {
-			if !l.isActive() {
+			if !l.IsActive() {
 				return nil, l.newNotLeaderError()
 			}
-			log := l.machine.getCurrentLog()
-			status := &sequencerapi.HistoryStatus{LogNumber: l.log.Number, Size: log.Size, CertifiedSize: log.CertifiedSize, HaltReason: l.machine.HaltReason}
+			log := l.state.GetCurrentLog()
+			status := &sequencerapi.HistoryStatus{LogNumber: l.log.Number, Size: log.Size, CertifiedSize: log.CertifiedSize, HaltReason: l.state.GetHaltReason()}
 			if !isDecided() {
-				status.WaitReason = l.describeHistoryCheck()
+				status.WaitReason = l.detector.describeHistoryCheck()
 			}
 			return status, nil
 		})
@@ -31,9 +34,9 @@ func (l *leader) handleAwaitHistoryCheck(waiver *sequencerapi.Waiver, reply func
 }
 
 func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*sequencerapi.Progress, error)) {
-	l.propose(&command{Restore: step}, replyWithResult(func(progress *sequencerapi.Progress, err error) {
+	l.propose(&state.Command{Restore: step}, replyWithResult(func(progress *sequencerapi.Progress, err error) {
 		if err == nil {
-			progress.Frontier, err = l.machine.store.GetLog(progress.LogNumber).ReadFrontier(progress.Size)
+			progress.Frontier, err = l.state.GetStore(progress.LogNumber).ReadFrontier(progress.Size)
 			err = markUnavailable(err)
 		}
 		reply(progress, err)
@@ -42,7 +45,7 @@ func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*seque
 
 // handleRepeatRevocations lets a reader revoke no serial number of the current log, which no lost history has shared.
 func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply func(*rpc.Empty, error)) {
-	closedEnd, expired := mtc.NewSerial(l.log.Number, 0), l.machine.listExpiredSizes()
+	closedEnd, expired := mtc.NewSerial(l.log.Number, 0), l.state.ListExpiredSizes()
 	for _, event := range list.Events {
 		first := mtc.NewSerial(1, 0)
 		isValid := event.Position >= sequencerapi.GetFirstEvent(1) && event.Position < sequencerapi.GetFirstEvent(l.log.Number) && event.IsDeferrable(closedEnd)
@@ -63,11 +66,11 @@ func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply fun
 		reply(&rpc.Empty{}, nil)
 		return
 	}
-	l.propose(&command{RepeatedEvents: repeated}, replyWithResult(reply))
+	l.propose(&state.Command{RepeatedEvents: repeated}, replyWithResult(reply))
 }
 
 func (l *leader) advanceDeferredEvents() {
-	if l.machine.HasDeferredEvents {
-		l.startTask(&l.deferredTask, "repeat revocations", func(finish func(error)) { l.commit(&command{AddDeferredEvents: true}, finish) })
+	if l.state.HasDeferredEvents() {
+		l.StartTask(&l.deferredTask, "repeat revocations", func(finish func(error)) { l.commit(&state.Command{AddDeferredEvents: true}, finish) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -17,23 +18,23 @@ const maxNamedEntries = 2048
 
 func (l *leader) handleListCertificateNames(request *sequencerapi.RangeRequest, reply func(*sequencerapi.CertificateNames, error)) {
 	logNumber := request.Start.LogNumber()
-	if logNumber == 0 || logNumber > l.machine.getLogNumber() || logNumber != request.End.LogNumber() {
+	if logNumber == 0 || logNumber > l.state.GetLogNumber() || logNumber != request.End.LogNumber() {
 		reply(nil, newRejection("the range from %s to before %s is not within one log", request.Start.Describe(), request.End.Describe()))
 		return
 	}
-	log, sizes := l.machine.store.GetLog(logNumber), l.machine.Logs[logNumber-1]
+	log, sizes := l.state.GetStore(logNumber), l.state.GetLog(logNumber)
 	start, end := max(request.Start.Index(), sizes.ExpiredSize, log.Tiles.MinimumIndex()), min(request.End.Index(), sizes.CertifiedSize-sizes.AbandonedCount)
 	if start >= end {
 		reply(&sequencerapi.CertificateNames{Next: request.End}, nil)
 		return
 	}
 	serials := mtc.SerialRange{Start: mtc.NewSerial(logNumber, start), End: mtc.NewSerial(logNumber, min(end, start+maxNamedEntries))}
-	revoked, err := listRevokedSerials(l.replica.State(), serials.Start, serials.End)
+	revoked, err := state.ListRevokedSerials(l.replica.State(), serials.Start, serials.End)
 	if err != nil {
 		reply(nil, markUnavailable(err))
 		return
 	}
-	ranges, now := l.machine.events.RevokedRanges, l.loop.Now()
+	ranges, now := l.state.GetEvents().RevokedRanges, l.loop.Now()
 	l.loop.Go(func() {
 		names, err := readCertificateNames(log, serials, markRevoked(serials, revoked, ranges), now)
 		reply(names, markUnavailable(err))
@@ -82,7 +83,7 @@ func readCertificateNames(log *logstore.Log, serials mtc.SerialRange, isRevoked 
 }
 
 func (l *leader) handleGetRenewalSchedule(request *sequencerapi.RangeRequest, reply func(*sequencerapi.RenewalSchedule, error)) {
-	windows := l.machine.events.RenewalWindows
+	windows := l.state.GetEvents().RenewalWindows
 	l.loop.Go(func() { reply(summarizeRenewalWindows(windows, mtc.SerialRange(*request)), nil) }, func() {})
 }
 
@@ -100,7 +101,7 @@ func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, serials mtc.S
 			schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)
 			schedule.ReplacementStart = max(schedule.ReplacementStart, window.End, window.NextSerial)
 			schedule.HasWiderWindow = schedule.HasWiderWindow || window.Start < serials.Start || window.End > serials.End
-			covered = mergeSerialRanges(append(covered, part))
+			covered = state.MergeSerialRanges(append(covered, part))
 		}
 	}
 	schedule.IsComplete = isCovered(serials)

@@ -1,147 +1,213 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
+	"heliotrope.example/mtca/internal/sequencer/revocation"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 )
+
+// quorumLossDelay is how long a round may fail on errors, and the rollback check may last, before runs are rejected as
+// overload. Shards repeat their requests during anything shorter.
+const quorumLossDelay = 2 * time.Second
+
+// phase decides which parts of a leader run. A leadership is either halted throughout, or passes from phaseCheckingHistory
+// through phaseCheckingRollback to phaseServing. An operator's move to the next log then selects one of the last two phases
+// for a few seconds, until the move ends the leadership.
+type phase int
 
 const (
-	// quorumLossDelay is how long a round may fail on errors, and the rollback check may last,
-	// before runs are refused as overload. Shards ride out anything shorter by retrying.
-	quorumLossDelay = 2 * time.Second
-	// retryDelay follows a failed step of the leader.
-	retryDelay = 200 * time.Millisecond
+	// phaseHalted follows a detected rollback. The leader signs nothing, and accepts only the steps of a recovery.
+	phaseHalted phase = iota
+	// phaseCheckingHistory lasts until the historyCheck has passed. The leader signs nothing, and gives no final answer.
+	phaseCheckingHistory
+	// phaseCheckingRollback lasts until the rollbackCheck has passed. The leader signs only what is already committed.
+	phaseCheckingRollback
+	phaseServing
+	// phaseDraining rejects runs, certifies the rest of the log, and allocates its last landmark.
+	phaseDraining
+	// phaseAbandoning only allocates the last landmark. It does not need the rollbackCheck.
+	phaseAbandoning
 )
 
-// leader is the volatile state of one leadership.
+// leader is the volatile state of one leadership. It answers requests, and decides when each of its parts runs. The parts
+// read the replicated state through a state.View, and change it by proposing commands.
 type leader struct {
 	*leadership
+	detector    *rollbackDetector
+	recorder    *sealRecorder
+	certifier   *certifier
+	deadlines   *deadlineChecker
+	landmarks   *landmarkAllocator
+	closedLogs  *closedLogPublisher
+	supplements *checkpointSupplements
+	crls        *revocation.CRLPublisher
+	lists       *revocation.ListPublisher
+	keyScanner  *revocation.KeyScanner
 
-	proposedEntryCount uint64        // in runs that are not applied yet
-	drainDeadline      time.Duration // until then, runs wait for a move to the next log
-	abandonDeadline    time.Duration // until then, the leader only allocates the last landmark
+	// phaseDraining and phaseAbandoning last until these monotonic times.
+	drainDeadline, abandonDeadline time.Duration
 
+	proposedEntryCount uint64 // in runs that are admitted but not applied
 	// unmappedRuns holds each stream's last applied run whose first sequence number got no range. No number of that run
 	// can claim an entry later. A shard that gets no outcome submits again from its first undecided number.
-	unmappedRuns map[streamID]sequenceInterval
+	unmappedRuns map[state.StreamID]state.SequenceInterval
 
-	history            historyCheck
-	check              rollbackCheck
-	claims             mirrorClaims
-	sealRecords        sealRecords
-	certifier          *certifier        // nil during a halt
-	closedLogUploaders []mirrorUploaders // log number n has index n-1
-	checkedSize        uint64            // see getCheckedSize
-	crls               *signedCRLs       // nil until the first are signed
-
-	// supersededCRLs holds the sets that a reader may still be copying.
-	supersededCRLs  []*signedCRLs
-	crlEntries      crlEntries
-	keyScan         *keyScan // nil unless one is unfinished
-	revocationLists revocationLists
-	supplements     checkpointSupplements
-
-	// Each task runs one step at a time.
-	recordTask, closedLogTask, deadlineTask, landmarkTask, crlTask, keyScanTask task
-	abandonedTask, deferredTask                                                 task
+	recordTask, deferredTask leadertask.Task
 }
 
 func newLeader(s *Sequencer) *leader {
-	l := &leader{
-		leadership:   &leadership{Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic()},
-		unmappedRuns: make(map[streamID]sequenceInterval),
-		sealRecords:  sealRecords{sizes: make(map[uint16]uint64)},
-		supplements:  newCheckpointSupplements(),
+	l := &leader{unmappedRuns: make(map[state.StreamID]state.SequenceInterval)}
+	shared := newLeadership(s, l.advance)
+	l.leadership = shared
+	l.detector = &rollbackDetector{leadership: shared}
+	l.recorder = &sealRecorder{leadership: shared, detector: l.detector, sizes: make(map[uint16]uint64)}
+	l.certifier = newCertifier(shared, l.detector.watchUploads)
+	l.deadlines = &deadlineChecker{leadership: shared, detector: l.detector}
+	l.landmarks = &landmarkAllocator{leadership: shared}
+	l.closedLogs = &closedLogPublisher{leadership: shared, recorder: l.recorder, deadlines: l.deadlines, lastRounds: make(map[uint16]*round)}
+	l.supplements = &checkpointSupplements{leadership: shared, heads: make(map[uint16]sequencerapi.LogHead)}
+	revocationConfig := &revocation.Config{
+		Runner: shared.Runner, State: s.state, GetDatabase: s.replica.State, Propose: s.propose, Advance: l.advance,
+		Certificate: s.certificate, Key: s.config.Key, Signer: s.signer, PartBytes: s.config.Limits.DocumentPartBytes,
+		PrefixURLs: append([]string{s.config.PrefixURL}, s.config.FormerPrefixURLs...),
 	}
+	l.crls = revocation.NewCRLPublisher(revocationConfig)
+	l.lists = revocation.NewListPublisher(revocationConfig)
+	l.keyScanner = revocation.NewKeyScanner(revocationConfig)
 	if l.halted {
-		s.logger.Error("the sequencer has halted; see docs/recovery.md", "reason", s.machine.HaltReason)
-		return l
+		s.logger.Error("the sequencer has halted; see docs/recovery.md", "reason", s.state.GetHaltReason())
+	} else {
+		l.detector.start()
 	}
-	l.certifier = newCertifier(l.leadership, func(mirrorIndex int, config *mirrorclient.Config) {
-		config.OnAhead = func(claimedSize, targetSize uint64) { l.examineClaim(mirrorIndex, claimedSize, targetSize) }
-		config.OnInconsistent = func() { l.examineInconsistency(l.config.Mirrors[mirrorIndex]) }
-	})
-	l.startHistoryCheck()
-	l.startRollbackCheck()
 	return l
 }
 
 func (l *leader) stop() {
 	l.ended = true
-	if !l.halted {
-		l.certifier.scheduler.stop()
-		l.stopUploaders(func(int) bool { return true })
+	l.certifier.scheduler.stop()
+	l.stopUploaders(func(int) bool { return true })
+}
+
+// stopUploaders ends the uploads of all logs to the mirrors for whose index shouldStop is true.
+func (l *leader) stopUploaders(shouldStop func(mirrorIndex int) bool) {
+	l.certifier.uploaders.stop(shouldStop)
+	for _, uploaders := range l.closedLogs.uploaders {
+		uploaders.stop(shouldStop)
 	}
+}
+
+func (l *leader) getPhase() phase {
+	switch now := l.loop.Monotonic(); {
+	case l.halted:
+		return phaseHalted
+	case !l.detector.history.isVerified:
+		return phaseCheckingHistory
+	case now < l.abandonDeadline:
+		return phaseAbandoning
+	case !l.detector.check.passed:
+		return phaseCheckingRollback
+	case now < l.drainDeadline:
+		return phaseDraining
+	}
+	return phaseServing
 }
 
 // advance starts whatever is due. It runs after every change of state and on every tick.
 func (l *leader) advance() {
-	if l.halted || !l.isActive() || l.claims.openCount > 0 {
+	current := l.getPhase()
+	if current == phaseHalted || !l.IsActive() || l.detector.claims.openCount > 0 {
 		return
 	}
-	if !l.history.isVerified {
-		l.advanceHistoryCheck()
+	if current == phaseCheckingHistory {
+		l.detector.advanceHistoryCheck()
 		return
 	}
-	l.checkHeldSeals() // of the nodes that have answered late
-	if l.loop.Monotonic() < l.abandonDeadline {
-		l.advanceLandmarks()
+	l.detector.checkHeldSeals() // of the nodes that have answered late
+	if current == phaseAbandoning {
+		l.landmarks.advance(true)
 		return
 	}
-	// Restarted mirrors wait for the last seal before they answer the rollback check.
-	if !l.certifier.isLastSealSigned() && l.advanceSealRecord(&l.recordTask, l.log) {
+	l.advanceSigning() // Restarted mirrors wait for the last seal before they answer the rollback check.
+	// The time decides which mirrors count, what is due, and which entries a key scan skips.
+	hasClock := l.loop.CheckClock() == nil
+	if current == phaseCheckingRollback {
+		l.detector.advanceRollbackCheck()
+		// A verified history has every revocation, so clients can refresh while the mirrors are down.
+		if hasClock && !l.state.HasDeferredEvents() && l.detector.check.contradictionCount == 0 {
+			l.issueRevocationDocuments()
+		}
+	} else if hasClock {
+		l.advanceIssuance(current == phaseDraining)
+		l.issueRevocationDocuments()
+	}
+}
+
+// advanceSigning signs the last seal of each log, and uploads it.
+func (l *leader) advanceSigning() {
+	if !l.certifier.isLastSealSigned() && l.recorder.advanceSealRecord(&l.recordTask, l.log) {
 		l.stopUploaders(func(i int) bool { return l.config.Mirrors[i].isRetired(l.loop.Now()) })
 		l.certifier.signLastSeal()
 	}
 	l.certifier.advanceUploads()
-	l.advanceDeadlineCheck()
-	l.advanceClosedLogs()
-	if !l.check.passed {
-		l.advanceRollbackCheck()
-		// A verified history has every revocation, so clients can refresh while the mirrors are down.
-		if l.loop.CheckClock() == nil && !l.machine.HasDeferredEvents && l.check.contradictionCount == 0 {
-			l.advanceRevocationList()
-			l.advanceCRLs()
-		}
-		return
-	}
-	if l.loop.CheckClock() != nil { // The time decides which mirrors count, what is due, and which entries a key scan skips.
-		return
-	}
-	l.certifier.advanceCertification(l.getCheckedSize())
-	l.certifier.advanceSealing(l.check.largestSize)
-	l.advanceAbandonedEntries()
+	l.deadlines.advance(l.certifier.listOpenRounds())
+	l.closedLogs.advanceUploads()
+}
+
+// advanceIssuance starts the work that needs the rollback check.
+func (l *leader) advanceIssuance(isDraining bool) {
+	l.certifier.advanceCertification(l.deadlines.getCheckedSize())
+	l.certifier.advanceSealing(l.detector.check.largestSize)
+	l.closedLogs.advanceAbandonedEntries()
 	l.advanceDeferredEvents()
-	l.advanceSupplements()
-	l.advanceLandmarks()
-	l.advanceKeyScan()
-	l.advanceRevocationList()
-	l.advanceCRLs()
+	l.supplements.advance(l.getLastRound)
+	l.landmarks.advance(isDraining && l.state.GetPublishedSize() == l.state.GetCurrentLog().Size)
+	l.keyScanner.ScanIfDue()
+}
+
+func (l *leader) issueRevocationDocuments() {
+	l.lists.IssueIfDue(l.detector.check.minCRLNumber)
+	l.crls.IssueIfDue(l.detector.check.minCRLNumber)
+}
+
+// getLastRound returns the last signed round of a log, or nil.
+func (l *leader) getLastRound(logNumber uint16) *round {
+	if logNumber == l.log.Number {
+		return l.certifier.getLastRound()
+	}
+	return l.closedLogs.lastRounds[logNumber]
 }
 
 // checkAdmission returns why the leader accepts no runs, or nil (I6).
 func (l *leader) checkAdmission() error {
-	log, now := l.machine.getCurrentLog(), l.loop.Monotonic()
-	uncertifiedCount := log.Size + l.proposedEntryCount - log.CertifiedSize
-	switch {
-	case l.halted:
-		return l.machine.refuseHalted().error
-	case !l.check.passed && now-l.startTime < quorumLossDelay:
-		return fmt.Errorf("%w: the new leader is checking for a rollback", rpc.ErrUnavailable)
-	case !l.history.isVerified:
-		return fmt.Errorf("%w: %s", rpc.ErrOverloaded, l.describeHistoryCheck())
-	case !l.check.passed:
-		return fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors; no answer from %s",
-			rpc.ErrOverloaded, l.config.MirrorQuorum, l.describeMirrorErrors(l.check.mirrorErrors))
-	case now < l.drainDeadline:
-		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
-	case uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries:
-		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
-	case l.sealRecords.failure != nil && now-l.sealRecords.failureTime > quorumLossDelay && log.Seal.Size > l.getRecordedSize(l.log.Number):
-		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, l.sealRecords.failure)
+	if l.halted {
+		return l.state.NewHaltError()
 	}
-	return l.certifier.checkProgress()
+	if err := l.detector.checkPassed(); err != nil {
+		return err
+	}
+	if l.loop.Monotonic() < l.drainDeadline {
+		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
+	}
+	log := l.state.GetCurrentLog()
+	if uncertifiedCount := log.Size + l.proposedEntryCount - log.CertifiedSize; uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries {
+		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
+	}
+	return cmp.Or(l.recorder.checkProgress(), l.certifier.checkProgress())
+}
+
+// isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, lacks a quorum because requests to mirrors fail.
+func (l *leader) isBlockedByMirrorErrors() bool {
+	switch {
+	case l.halted || !l.IsActive() || !l.detector.history.isVerified:
+		return false
+	case !l.detector.check.passed:
+		return !l.config.hasQuorum(l.detector.check.answered, l.loop.Now())
+	}
+	return l.certifier.isBlockedByMirrorErrors()
 }

@@ -7,7 +7,9 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -18,91 +20,33 @@ const confirmTimeout = time.Second
 // and the start or end of a halt, begin another one. Callbacks that outlive it do nothing.
 type leadership struct {
 	*Sequencer
+	*leadertask.Runner
 	log       *logstore.Log
 	halted    bool
 	startTime time.Duration
 	ended     bool
+	// advanceLeader is leader.advance, for a part that has made other work due.
+	advanceLeader func()
+}
+
+func newLeadership(s *Sequencer, advanceLeader func()) *leadership {
+	l := &leadership{Sequencer: s, log: s.state.GetCurrentStore(), halted: s.state.GetHaltReason() != "", startTime: s.loop.Monotonic(), advanceLeader: advanceLeader}
+	l.Runner = &leadertask.Runner{Loop: s.loop, Logger: s.logger, IsActive: func() bool { return !l.ended && l.isCurrent() }, OnFinish: s.postChange}
+	return l
 }
 
 func (l *leadership) isCurrent() bool {
-	return l.log == l.machine.getCurrentStore() && l.halted == (l.machine.HaltReason != "")
-}
-
-func (l *leadership) isActive() bool { return !l.ended && l.isCurrent() }
-
-// task keeps a recurring job of the leader from overlapping itself.
-type task struct {
-	running   bool
-	notBefore time.Duration
-	failing   bool
-}
-
-// startTask runs step unless t is running or has just failed. step calls finish once, on the loop.
-func (l *leadership) startTask(t *task, name string, step func(finish func(error))) {
-	if t.running || l.loop.Monotonic() < t.notBefore {
-		return
-	}
-	t.running = true
-	step(func(err error) {
-		if err != nil {
-			t.notBefore = l.loop.Monotonic() + retryDelay
-			if !t.failing && l.isActive() {
-				l.logger.Warn("leader task failed; retrying", "task", name, "error", err)
-			}
-		}
-		t.running, t.failing = false, err != nil
-		l.postChange()
-	})
+	return l.log == l.state.GetCurrentStore() && l.halted == (l.state.GetHaltReason() != "")
 }
 
 // commit proposes c and passes on only the error.
-func (l *leadership) commit(c *command, done func(error)) {
+func (l *leadership) commit(c *state.Command, done func(error)) {
 	l.propose(c, func(_ any, err error) { done(err) })
-}
-
-// runWork calls work off the loop, and then done on it unless the leadership has ended.
-func (l *leadership) runWork(work, done func()) {
-	l.loop.Go(work, func() {
-		if l.isActive() {
-			done()
-		}
-	})
-}
-
-// runOffLoop is runWork for work with a result. It calls next, or fail if work fails.
-func runOffLoop[T any](l interface{ runWork(work, done func()) }, work func() (T, error), fail func(error), next func(T)) {
-	var result T
-	var err error
-	l.runWork(func() { result, err = work() }, func() {
-		if err != nil {
-			fail(err)
-			return
-		}
-		next(result)
-	})
-}
-
-// post runs callback on the loop unless the leadership has ended. It may be called from any goroutine.
-func (l *leadership) post(callback func()) {
-	l.loop.Post(func() {
-		if l.isActive() {
-			callback()
-		}
-	})
-}
-
-// after is post with a delay.
-func (l *leadership) after(delay time.Duration, callback func()) (cancel func()) {
-	return l.loop.After(delay, func() {
-		if l.isActive() {
-			callback()
-		}
-	})
 }
 
 // commitConfirmed commits c once another replica has confirmed the root of tree, and the time. The times of seals and
 // landmarks never decrease, so a wrong one would persist.
-func (l *leadership) commitConfirmed(tree *seal, c *command, finish func(error)) {
+func (l *leadership) commitConfirmed(tree *state.Seal, c *state.Command, finish func(error)) {
 	l.confirmRoot(tree, func(err error) {
 		if err != nil {
 			finish(err)
@@ -114,7 +58,7 @@ func (l *leadership) commitConfirmed(tree *seal, c *command, finish func(error))
 
 // confirmRoot succeeds once another replica has computed the proposed root too (I2). If instead a
 // majority agrees on another root, this replica halts.
-func (l *leadership) confirmRoot(proposed *seal, done func(error)) {
+func (l *leadership) confirmRoot(proposed *state.Seal, done func(error)) {
 	peers := l.replica.ListPeers()
 	awaitedCount, confirmed := len(peers), false
 	otherRoots := make(map[mtc.Hash]int)
@@ -145,7 +89,7 @@ func (l *leadership) confirmRoot(proposed *seal, done func(error)) {
 	request := &sequencerapi.ConfirmRequest{LogNumber: proposed.LogNumber, Size: proposed.Size}
 	for _, peer := range peers {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
-			l.post(func() { countAnswer(reply, err) })
+			l.Post(func() { countAnswer(reply, err) })
 		})
 	}
 }

@@ -6,13 +6,13 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -21,7 +21,8 @@ import (
 type Offline struct {
 	config  Config
 	signers []*mtc.Signer
-	machine machine
+	store   *logstore.Store
+	state   *state.View
 	replica *raftgroup.OfflineReplica
 }
 
@@ -32,34 +33,32 @@ type OfflineRound struct {
 }
 
 // offlineMachine implements raftgroup.StateMachine.
-type offlineMachine struct{ *machine }
+type offlineMachine struct{ *state.Machine }
 
-func (m offlineMachine) Load(database pebble.Reader) error { return m.load(database) }
-func (m offlineMachine) SetLeader(bool)                    {}
-
-func (m offlineMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	return m.apply(batch, command)
-}
+func (offlineMachine) SetLeader(bool) {}
 
 // CreateOffline uses Tiles, LandmarkInterval, EvidenceRetention and the part of Raft that raftgroup.CreateOffline names.
 // signers holds that of the CA, and then those of a quorum of mirrors.
 func CreateOffline(config Config, signers []*mtc.Signer) (_ *Offline, err error) {
 	o := &Offline{config: config, signers: signers}
-	if o.machine.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, Logger: config.Raft.Logger}); err != nil {
+	if o.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, Logger: config.Raft.Logger}); err != nil {
 		return nil, err
 	}
-	config.Raft.StateMachine = offlineMachine{&o.machine}
+	machine := state.NewMachine(state.Options{})
+	machine.SetStore(o.store)
+	o.state = machine.View()
+	config.Raft.StateMachine = offlineMachine{machine}
 	if o.replica, err = raftgroup.CreateOffline(config.Raft); err != nil {
-		return nil, errors.Join(err, o.machine.store.Close())
+		return nil, errors.Join(err, o.store.Close())
 	}
 	return o, nil
 }
 
-func (o *Offline) applyCommand(now time.Time, c *command) error {
+func (o *Offline) applyCommand(now time.Time, c *state.Command) error {
 	c.Time = now.Unix()
 	result, err := o.replica.Apply(rpc.Encode(c))
-	if refused, isRefusal := result.(refusal); isRefusal {
-		return refused
+	if rejection, isRejected := result.(state.Rejection); isRejected {
+		return rejection
 	}
 	return err
 }
@@ -67,23 +66,24 @@ func (o *Offline) applyCommand(now time.Time, c *command) error {
 // AddRounds logs and certifies rounds, and allocates the landmarks that are due between them. It appends all runs
 // first, so that it can sign the rounds in parallel.
 func (o *Offline) AddRounds(rounds []OfflineRound) error {
-	seals, certifications := make([]seal, len(rounds)), make([]certification, len(rounds))
+	seals, certifications := make([]state.Seal, len(rounds)), make([]state.Certification, len(rounds))
 	for index, round := range rounds {
-		log, record := o.machine.getCurrentLog(), &certifications[index].Record
-		record.LogNumber, record.Start = o.machine.getLogNumber(), log.Size
+		record := &certifications[index].Record
+		record.LogNumber, record.Start = o.state.GetLogNumber(), o.state.GetCurrentLog().Size
 		for _, run := range round.Runs {
 			if err := o.appendRun(round.Time, &run); err != nil {
 				return err
 			}
 		}
-		record.End, seals[index] = log.Size, seal{LogNumber: record.LogNumber, Size: log.Size, Root: log.Root}
+		log := o.state.GetCurrentLog()
+		record.End, seals[index] = log.Size, state.Seal{LogNumber: record.LogNumber, Size: log.Size, Root: log.Root}
 	}
 	if err := o.replica.CommitEntry(); err != nil {
 		return err
 	}
 	var signing errgroup.Group
 	signing.SetLimit(runtime.GOMAXPROCS(0))
-	signing.Go(o.machine.store.Sync)
+	signing.Go(o.store.Sync)
 	for index := range rounds {
 		signing.Go(func() error { return o.completeRecord(&certifications[index].Record) })
 	}
@@ -98,7 +98,7 @@ func (o *Offline) AddRounds(rounds []OfflineRound) error {
 	}
 	for index, round := range rounds {
 		err := errors.Join(o.AllocateLandmark(round.Time),
-			o.applyCommand(round.Time, &command{Seal: &seals[index]}), o.applyCommand(round.Time, &command{Certification: &certifications[index]}))
+			o.applyCommand(round.Time, &state.Command{Seal: &seals[index]}), o.applyCommand(round.Time, &state.Command{Certification: &certifications[index]}))
 		if err != nil {
 			return err
 		}
@@ -113,7 +113,7 @@ func (o *Offline) appendRun(now time.Time, run *sequencerapi.Run) error {
 			return fmt.Errorf("entry %d of shard %d would be a null entry at %v", run.FirstSequence+uint64(index), run.Shard, now)
 		}
 	}
-	return o.applyCommand(now, &command{Run: run})
+	return o.applyCommand(now, &state.Command{Run: run})
 }
 
 // completeRecord adds the subtrees and the ranges to record. It may run concurrently with itself.
@@ -122,7 +122,7 @@ func (o *Offline) completeRecord(record *sequencerapi.BatchRecord) (err error) {
 	for side, subtree := range sequencerapi.CoverBatch(record.Start, record.End) {
 		signed := &record.Subtrees[side]
 		signed.Subtree = subtree
-		if signed.Hash, err = o.machine.getCurrentStore().Tiles.HashSubtree(signed.Subtree); err != nil {
+		if signed.Hash, err = o.state.GetCurrentStore().Tiles.HashSubtree(signed.Subtree); err != nil {
 			return err
 		}
 		if signed.Subtree.Size() == 0 {
@@ -137,11 +137,11 @@ func (o *Offline) completeRecord(record *sequencerapi.BatchRecord) (err error) {
 		}
 		mtc.SortCosignatures(signed.Cosignatures)
 	}
-	record.Ranges, err = listSerialRanges(o.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	record.Ranges, err = state.ListSerialRanges(o.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
 	return err
 }
 
-func (o *Offline) signNote(now time.Time, sealed seal) ([]byte, error) {
+func (o *Offline) signNote(now time.Time, sealed state.Seal) ([]byte, error) {
 	note := mtc.SignedCheckpoint{Checkpoint: mtc.Checkpoint{Origin: mtc.LogOrigin(o.signers[0].ID(), sealed.LogNumber), Size: sealed.Size, Root: sealed.Root}}
 	for _, signer := range o.signers {
 		signature, err := signer.SignCheckpoint(note.Checkpoint, uint64(now.Unix()))
@@ -155,8 +155,8 @@ func (o *Offline) signNote(now time.Time, sealed seal) ([]byte, error) {
 
 // AllocateLandmark allocates a landmark for the certified entries, if one is due at now.
 func (o *Offline) AllocateLandmark(now time.Time) error {
-	log := o.machine.getCurrentStore()
-	latest, head := o.machine.events.GetLatestLandmark(log.Number), o.machine.published[log.Number-1]
+	log := o.state.GetCurrentStore()
+	latest, head := o.state.GetLatestLandmark(log.Number), o.state.GetPublished(log.Number)
 	if head.Size == latest.Size || latest.GetDelayToNext(now.UnixNano(), o.config.LandmarkInterval) > 0 {
 		return nil
 	}
@@ -164,8 +164,8 @@ func (o *Offline) AllocateLandmark(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	return o.applyCommand(now, &command{
-		EvidenceRetentionSeconds: max(rangeRetentionSeconds, int64(o.config.EvidenceRetention.Seconds())),
+	return o.applyCommand(now, &state.Command{
+		EvidenceRetentionSeconds: max(state.RangeRetentionSeconds, int64(o.config.EvidenceRetention.Seconds())),
 		RunningTime:              time.Duration(now.UnixNano()), // The sequencer has had no downtime, and only differences matter.
 		Landmark: &sequencerapi.LandmarkRecord{
 			LogNumber: log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now.UnixNano(),
@@ -175,5 +175,5 @@ func (o *Offline) AllocateLandmark(now time.Time) error {
 
 // Close makes the log store and the state durable.
 func (o *Offline) Close() error {
-	return errors.Join(o.machine.store.Sync(), o.machine.store.Close(), o.replica.Close())
+	return errors.Join(o.store.Sync(), o.store.Close(), o.replica.Close())
 }

@@ -35,10 +35,10 @@ func (s *Sequencer) ReleaseEntries(ctx context.Context, logNumber uint16) (uint6
 // getFirstNeededIndex returns where the next batch or landmark of a log starts, whose hashes come from the store.
 func (s *Sequencer) getFirstNeededIndex(logNumber uint16) uint64 {
 	switch {
-	case logNumber > s.machine.getLogNumber():
+	case logNumber > s.state.GetLogNumber():
 		return 0
-	case logNumber < s.machine.getLogNumber():
-		return s.machine.Logs[logNumber-1].CertifiedSize
+	case logNumber < s.state.GetLogNumber():
+		return s.state.GetLog(logNumber).CertifiedSize
 	}
-	return s.machine.events.GetLatestLandmark(logNumber).Size
+	return s.state.GetLatestLandmark(logNumber).Size
 }

@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -30,7 +31,7 @@ type round struct {
 
 // signSeal returns the round that certifies the entries of sealed from start. It runs off the loop, and verifies each
 // signature, so that a faulty one is never released.
-func (l *leadership) signSeal(log *logstore.Log, sealed seal, start uint64) (*round, error) {
+func (l *leadership) signSeal(log *logstore.Log, sealed state.Seal, start uint64) (*round, error) {
 	checkpoint := mtc.Checkpoint{Origin: mtc.LogOrigin(l.ca.ID, log.Number), Size: sealed.Size, Root: sealed.Root}
 	subtrees, err := proveSubtrees(log, sequencerapi.CoverBatch(start, sealed.Size), checkpoint)
 	if err != nil {

@@ -153,7 +153,7 @@ func (s *runScheduler) recordSeal() { s.isSealDue = false }
 // setTimer replaces the scheduler's only timer.
 func (s *runScheduler) setTimer(delay time.Duration, callback func()) {
 	s.cancelTimer()
-	s.cancelTimer = s.after(delay, callback)
+	s.cancelTimer = s.After(delay, callback)
 }
 
 func (s *runScheduler) stop() {

@@ -2,8 +2,7 @@
 // cosignatures, allocates landmarks and records revocations. docs/log.md describes the protocol and
 // the invariants I1 to I7 that comments refer to.
 //
-// The files machine*.go hold the deterministic state machine that every replica runs. The files
-// leader*.go hold what only the leader does; it changes state by proposing commands.
+// Package state has the deterministic state machine that every replica runs. A leader only reads it, and proposes commands.
 package sequencer
 
 import (
@@ -23,6 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -47,14 +47,16 @@ type Sequencer struct {
 	metrics     *metrics
 
 	replica *raftgroup.Replica
-	machine machine
-	loaded  bool    // machine reflects the state database
+	// machine belongs to raftAdapter and to the code that opens the store. All else reads state, its view.
+	machine *state.Machine
+	state   *state.View
+	loaded  bool    // state reflects the state database
 	leader  *leader // nil unless this replica leads
 	stopped bool
-	// stopwatch extends machine.ages.
+	// stopwatch extends the ages of the landmarks.
 	stopwatch retention.Stopwatch
 
-	store      atomic.Pointer[logstore.Store] // machine.store, for other goroutines
+	store      atomic.Pointer[logstore.Store] // the machine's, for other goroutines
 	download   *logstore.Copier               // of the last FetchExternal
 	syncing    bool
 	syncedSize uint64 // the size of the current log when the last background Sync began
@@ -76,12 +78,13 @@ func Start(config Config) (*Sequencer, error) {
 	loop := config.Raft.Loop
 	s := &Sequencer{
 		config: config, loop: loop, logger: config.Raft.Logger,
-		machine:       machine{initialLog: config.InitialLog},
 		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
 		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 	}
-	s.machine.truncateStore = s.truncateStore
-	s.machine.flushState = func() error { return s.replica.FlushState() }
+	s.machine = state.NewMachine(state.Options{
+		InitialLog: config.InitialLog, TruncateStore: s.truncateStore, FlushState: func() error { return s.replica.FlushState() },
+	})
+	s.state = s.machine.View()
 	if len(config.Raft.Peers) < 2 {
 		return nil, errors.New("the sequencer needs more than one replica, because a second one confirms every root")
 	}
@@ -181,8 +184,8 @@ func (s *Sequencer) setLeader(isLeader bool) {
 	s.postChange()
 }
 
-// propose replicates c, and calls done with its result or refusal. Only the results of the history check do not depend on the time.
-func (s *Sequencer) propose(c *command, done func(result any, err error)) {
+// propose replicates c, and calls done with its result or rejection. Only the results of the history check do not depend on the time.
+func (s *Sequencer) propose(c *state.Command, done func(result any, err error)) {
 	var err error
 	if c.Time, err = s.readClock(); err != nil && c.HaltReason == "" && c.CheckedHistoryID == 0 {
 		done(nil, err)
@@ -193,8 +196,8 @@ func (s *Sequencer) propose(c *command, done func(result any, err error)) {
 
 func (s *Sequencer) proposeEncoded(encoded []byte, done func(result any, err error)) {
 	s.replica.Propose(encoded, func(result any, err error) {
-		if refused, isRefusal := result.(refusal); isRefusal {
-			result, err = nil, refused.error
+		if rejection, isRejected := result.(state.Rejection); isRejected {
+			result, err = nil, rejection.Unwrap()
 		}
 		done(result, err)
 	})

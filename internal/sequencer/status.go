@@ -57,17 +57,16 @@ func (s *Sequencer) updateStatus() {
 	if !s.loaded {
 		return
 	}
-	m := &s.machine
-	log, landmark := m.getCurrentLog(), m.events.GetLatestLandmark(m.getLogNumber())
+	log, landmark := s.state.GetCurrentLog(), s.state.GetLatestLandmark(s.state.GetLogNumber())
 	// A halt that is only replayed may have ended.
-	status.Reason, status.Halted = m.HaltReason, m.HaltReason != "" && s.replica.Status().HasAppliedFloor
-	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = m.getLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
+	status.Reason, status.Halted = s.state.GetHaltReason(), s.state.GetHaltReason() != "" && s.replica.Status().HasAppliedFloor
+	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = s.state.GetLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
 	status.Landmark, status.LandmarkSize = landmark.Number, landmark.Size
-	status.UnscannedKeyCount = len(m.events.BlockedKeys) - m.ScannedKeyCount
+	status.UnscannedKeyCount = len(s.state.GetEvents().BlockedKeys) - s.state.GetScannedKeyCount()
 	if status.Halted {
 		status.Reason += `; see docs/recovery.md, and run "mtca admin recover"`
 	}
-	if l := s.leader; l != nil && m.HaltReason == "" {
+	if l := s.leader; l != nil && s.state.GetHaltReason() == "" {
 		if err := l.checkAdmission(); err != nil {
 			status.Reason = err.Error()
 		}
@@ -144,6 +143,9 @@ func (s *Sequencer) GetSeal() (size uint64, root mtc.Hash, timestamp uint64) {
 	if !s.loaded {
 		return 0, root, 0
 	}
-	sealed := s.machine.getCurrentLog().Seal
+	sealed := s.state.GetCurrentLog().Seal
 	return sealed.Size, sealed.Root, sealed.Timestamp
 }
+
+// GetCRLNumber returns the number of the last state.CRLRecord that this replica has applied. It must be called on the loop.
+func (s *Sequencer) GetCRLNumber() uint64 { return s.state.GetCRLNumber() }

@@ -23,17 +23,17 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 	a.cancelDownload()
 	err := a.openStore()
 	if err == nil {
-		err = a.machine.load(database)
+		err = a.machine.Load(database)
 	}
 	a.loaded = err == nil
-	a.stopwatch.Observe(&a.machine.ages, a.loop.Monotonic)
+	a.stopwatch.Observe(a.machine.GetAges(), a.loop.Monotonic)
 	return classifyStoreError(err)
 }
 
 func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	result, err := a.machine.apply(batch, command)
+	result, err := a.machine.Apply(batch, command)
 	a.loaded = err == nil
-	a.stopwatch.Observe(&a.machine.ages, a.loop.Monotonic)
+	a.stopwatch.Observe(a.machine.GetAges(), a.loop.Monotonic)
 	a.postChange()
 	return result, classifyStoreError(err)
 }
@@ -41,13 +41,12 @@ func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
 // ApplyOverride implements raftgroup.OverrideObserver.
 func (a raftAdapter) ApplyOverride(batch *pebble.Batch) error {
 	a.postChange()
-	a.machine.OverriddenSerial, a.machine.CheckedHistoryID = a.machine.getEndSerial(), 0
-	return a.machine.putState(batch)
+	return a.machine.ApplyOverride(batch)
 }
 
 func (a raftAdapter) SetLeader(isLeader bool) { a.setLeader(isLeader) }
 
-func (a raftAdapter) GetCheckedHistoryID() uint64 { return a.machine.CheckedHistoryID }
+func (a raftAdapter) GetCheckedHistoryID() uint64 { return a.state.GetCheckedHistoryID() }
 
 func (a raftAdapter) SyncExternal() error {
 	if store := a.Store(); store != nil {
@@ -60,9 +59,9 @@ func (a raftAdapter) SyncExternal() error {
 // the copy is verified against the roots in snapshot.
 func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(error)) {
 	a.cancelDownload()
-	target, err := a.machine.readState(snapshot)
+	targets, end, err := a.machine.ReadTargets(snapshot)
 	if err == nil {
-		err = a.machine.recordCopiedEnd(target.getEndSerial())
+		err = a.machine.RecordCopiedEnd(end)
 	}
 	if err != nil {
 		a.loop.Post(func() { done(err) })
@@ -70,12 +69,12 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 	}
 	download := a.newCopier(a.replica.ListPeers())
 	a.download = download
-	download.Copy(target.listTargets(), func(err error) {
+	download.Copy(targets, func(err error) {
 		if a.download != download {
 			return
 		}
 		// The Raft log starts from the first state, whose entries the peers may have pruned or lost too.
-		if size := a.getLinkedSize(); err != nil && size > 0 && target.getEndSerial() == mtc.NewSerial(1, size) {
+		if size := a.getLinkedSize(); err != nil && size > 0 && end == mtc.NewSerial(1, size) {
 			err = a.linkInitialLog()
 		}
 		done(classifyStoreError(err))
@@ -116,7 +115,7 @@ func (s *Sequencer) openStore() error {
 	}
 	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.logger})
 	if err == nil {
-		s.machine.store = store
+		s.machine.SetStore(store)
 		s.store.Store(store)
 	}
 	return err
@@ -147,7 +146,7 @@ func (s *Sequencer) linkInitialLog() error {
 	return errors.Join(tilestore.Clone(fs, s.config.InitialLog.Directory, directory), s.openStore())
 }
 
-// truncateStore implements machine.truncateStore.
+// truncateStore implements state.Options.TruncateStore.
 //
 // Recovery: the flush comes first, so that no start expects or replays the entries that are removed.
 func (s *Sequencer) truncateStore() error {
@@ -158,13 +157,13 @@ func (s *Sequencer) truncateStore() error {
 	if err := s.closeStore(); err != nil {
 		return err
 	}
-	if err := store.Truncate(s.machine.getLogNumber(), s.machine.getCurrentLog().Size); err != nil {
+	if err := store.Truncate(s.state.GetLogNumber(), s.state.GetCurrentLog().Size); err != nil {
 		return err
 	}
 	if err := s.openStore(); err != nil {
 		return err
 	}
-	return s.machine.getCurrentStore().Batches.DeleteFrom(s.machine.getCurrentLog().CertifiedSize)
+	return s.state.GetCurrentStore().Batches.DeleteFrom(s.state.GetCurrentLog().CertifiedSize)
 }
 
 func (s *Sequencer) closeStore() error {
@@ -206,7 +205,7 @@ func (s *Sequencer) maintainStore() {
 			s.loop.After(repairInterval, func() { s.repairing = false })
 		})
 	}
-	size := s.machine.getCurrentLog().Size
+	size := s.state.GetCurrentLog().Size
 	if s.syncing || size/syncIntervalEntries == s.syncedSize/syncIntervalEntries {
 		return
 	}

@@ -4,12 +4,12 @@ func listRoundMutations() []mutation {
 	const certifier, uploads = "sequencer/certifier.go", "sequencer/uploads.go"
 	return []mutation{
 		{
-			"an earlier round publishes the last root", "sequencer/machine.go", "root, isSealed = certified.Root, true", "isSealed = true",
+			"an earlier round publishes the last root", "sequencer/state/machine.go", "root, isSealed = certified.Root, true", "isSealed = true",
 			".", "TestSeeds", "I4 violated",
 		},
 		{
-			"rounds are not cumulative", certifier, "	log := *c.machine.getCurrentLog()\n",
-			"	log := *c.machine.getCurrentLog()\nif last := c.getLastRound(); last != nil { log.CertifiedSize = last.checkpoint.Size }\n",
+			"rounds are not cumulative", certifier, "	log := c.state.GetCurrentLog()\n	c.StartTask(&c.signTask",
+			"	log := c.state.GetCurrentLog()\n	if last := c.getLastRound(); last != nil { log.CertifiedSize = last.checkpoint.Size }\nc.StartTask(&c.signTask",
 			".", "TestRoundWithoutAQuorum", "I4 violated",
 		},
 		{"rounds never overlap", certifier, "maxOpenRounds = 3", "maxOpenRounds = 1", ".", "TestRoundsOverlap", "expected at least"},

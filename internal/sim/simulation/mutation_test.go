@@ -17,11 +17,11 @@ func listMutations() []mutation {
 	)
 	return []mutation{
 		{
-			"signing before the seal commit", "sequencer/certifier.go", "c.commitConfirmed(proposed, &command{Seal: proposed}, finish)",
+			"signing before the seal commit", "sequencer/certifier.go", "c.commitConfirmed(proposed, &state.Command{Seal: proposed}, finish)",
 			`early := *proposed
 			early.Timestamp = uint64(c.loop.Now().Unix())
 			_, _ = c.signSeal(c.log, early, log.CertifiedSize)
-			c.commitConfirmed(proposed, &command{Seal: proposed}, finish)`,
+			c.commitConfirmed(proposed, &state.Command{Seal: proposed}, finish)`,
 			".", "TestSeeds", "I1 violated",
 		},
 		{
@@ -33,16 +33,16 @@ func listMutations() []mutation {
 			".", "TestSeeds", "I3 violated",
 		},
 		{
-			"revocation acknowledged before its list", "sequencer/leader_revocationlist.go", "return err != nil || !l.isActive() ||", "return true ||",
+			"revocation acknowledged before its list", "sequencer/handlers_documents.go", "return err != nil || !l.IsActive() ||", "return true ||",
 			".", "TestRevocationIsListed", "acknowledged revocations",
 		},
 		{"quorum of 2", "sequencer/policy.go", "count >= c.MirrorQuorum", "count >= 2", ".", "TestSeeds", "I4 violated"},
 		{
-			"repeated run appended again", "sequencer/machine_runs.go", "min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries)))", "0",
+			"repeated run appended again", "sequencer/state/runs.go", "min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries)))", "0",
 			".", "TestSeeds", "I5 violated",
 		},
 		{
-			"no admission limit", "sequencer/handlers.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.check.passed {", ".", "TestBacklogIsBounded", "I6 violated",
+			"no admission limit", "sequencer/runs.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.detector.check.passed {", ".", "TestBacklogIsBounded", "I6 violated",
 		},
 		{
 			"admission ignores proposed runs", "sequencer/leader.go", "log.Size + l.proposedEntryCount - ", "log.Size - ",
@@ -91,29 +91,29 @@ func listMutations() []mutation {
 
 func listTimeMutations() []mutation {
 	const (
-		deadlines, shardTime       = "sequencer/leader_deadlines.go", "shard/leader_time.go"
+		deadlines, runs, shardTime = "sequencer/deadlines.go", "sequencer/runs.go", "shard/leader_time.go"
 		sequencerTests, shardTests = "../../sequencer", "../../shard"
 	)
 	return []mutation{
-		{"post-dated entry", deadlines, "notBefore > now ||", "", ".", "TestSeeds", "validity violated"},
-		{"validity too long", deadlines, "notAfter-notBefore >= maxLifetimeSeconds ||", "", ".", "TestSeeds", "validity violated"},
-		{"entry backdated too far", deadlines, "notBefore+maxBackdateSeconds, ", "", ".", "TestSeeds", "deadline violated"},
-		{"deadline too far ahead", deadlines, "|| entry.Deadline > now+maxDeadlineSeconds+signingMarginSeconds", "", sequencerTests, "TestEntriesWithTimes", "in the future"},
-		{"no margin for signing", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now", sequencerTests, "TestEntriesWithTimes", "no time left"},
+		{"post-dated entry", runs, "notBefore > now ||", "", ".", "TestSeeds", "validity violated"},
+		{"validity too long", runs, "notAfter-notBefore >= state.MaxLifetimeSeconds ||", "", ".", "TestSeeds", "validity violated"},
+		{"entry backdated too far", runs, "notBefore+maxBackdateSeconds, ", "", ".", "TestSeeds", "deadline violated"},
+		{"deadline too far ahead", runs, "|| entry.Deadline > now+maxDeadlineSeconds+signingMarginSeconds", "", sequencerTests, "TestEntriesWithTimes", "in the future"},
+		{"no margin for signing", runs, "deadline < now+admissionMarginSeconds", "deadline < now", sequencerTests, "TestEntriesWithTimes", "no time left"},
 		{"late signature ignored", deadlines, "checked.Deadline >= signedBy", "true", ".", "TestStopOfAllSequencers", "deadline violated"},
-		{"revoked entry delivered", "sequencer/handlers.go", "range found.revoked", "range found.revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
+		{"revoked entry delivered", runs, "range found.Revoked", "range found.Revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
 		{"certification before the deadline check", "sequencer/certifier.go", "|| open.checkpoint.Size > checkedSize", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
 		{"stalled round never replaced", "sequencer/certifier.go", "return isStalled ||", "return isStalled && false ||", ".", "TestOrdersOutlast", "there was time to sign"},
-		{"signature never recorded", deadlines, "getOpenDuration() > quorumLossDelay", "getOpenDuration() < 0", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"signature never recorded", deadlines, "len(open) > 0 && c.loop", "false && c.loop", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"order failed although signed in time", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "|| issuance.Deadline < s.stampTime.Unix()", ".", "TestOrdersOutlast", "was signed in time"},
-		{"delivered certificate revoked", deadlines, "max(l.checkedSize, l.machine.getCurrentLog().CertifiedSize)", "l.checkedSize", ".", "TestLongOutageRevokesNo", "revocation violated"},
-		{"null entry before the margin", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now+3*admissionMarginSeconds", ".", "TestWaitingEntryIsLogged", "became a null entry"},
+		{"delivered certificate revoked", deadlines, "max(c.checkedSize, c.state.GetCurrentLog().CertifiedSize)", "c.checkedSize", ".", "TestLongOutageRevokesNo", "revocation violated"},
+		{"null entry before the margin", runs, "deadline < now+admissionMarginSeconds", "deadline < now+3*admissionMarginSeconds", ".", "TestWaitingEntryIsLogged", "became a null entry"},
 		{
-			"null entry without an order", "sequencer/machine_runs.go", "m.appendEntries(logged, leafHashes)",
+			"null entry without an order", "sequencer/state/runs.go", "m.appendEntries(logged, leafHashes)",
 			"m.appendEntries(append(logged, mtc.NullEntry()), append(leafHashes, mtc.HashLeaf(mtc.NullEntry())))", ".", "TestLongOutageRevokesNo", "belongs to no failed order",
 		},
 		{"sequencer stamps with an unconfirmed clock", deadlines, "markUnavailable(s.loop.CheckClock())", "nil", ".", "TestSuspensionOfAll", "deadline violated"},
-		{"run without the shard's time", deadlines, "now, run.Time,", "now, 0,", ".", "TestUndetectedClockStep", "I5 violated"},
+		{"run without the shard's time", runs, "now, run.Time,", "now, 0,", ".", "TestUndetectedClockStep", "I5 violated"},
 		{"seal without a second clock", "sequencer/leadership.go", "reply.Time,", "0,", ".", "TestUndetectedClockStep", "timestamp violated"},
 		{"shard stamps with an unconfirmed clock", shardTime, "l.loop.CheckClock(); err != nil", "l.loop.CheckClock(); false", ".", "TestShardWithAWrongClock", "I5 violated"},
 		{"frontend's timestamps trusted", shardTime, "age > state.MaxTimestampAge || age < -state.MaxTimestampLead", "false", ".", "TestSeeds", "I5 violated"},
@@ -121,36 +121,36 @@ func listTimeMutations() []mutation {
 		{"orders outlive their era", "shard/state/time.go", "order.Era < s.metadata.Era", "false", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
 		{"no new era", shardTime, "l.stampTime.Sub(now) > state.MaxTimeHold", "false", shardTests, "TestIssuanceResumes", "expected pending"},
 		{"stored server error as the answer", "shard/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
-		{"null entries forgotten early", "sequencer/machine_landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
-		{"batch records deleted early", "sequencer/machine_landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", ".", "TestAgingSeeds", "retention violated"},
+		{"null entries forgotten early", "sequencer/state/landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
+		{"batch records deleted early", "sequencer/state/landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", ".", "TestAgingSeeds", "retention violated"},
 		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
 	}
 }
 
 func listRollbackMutations() []mutation {
-	const history, restore = "sequencer/leader_history.go", "sequencer/sequenceradmin/restore.go"
-	const records = "sequencer/leader_sealrecords.go"
+	const history, restore = "sequencer/rollback_history.go", "sequencer/sequenceradmin/restore.go"
+	const records = "sequencer/sealrecords.go"
 	const seeds, sequencerTests = "TestRollbackSeeds", "../../sequencer"
 	return []mutation{
-		{"a restored history counts as checked", history, "id != 0 && id == s.machine.CheckedHistoryID", "id != 0 && s.machine.CheckedHistoryID != 0", ".", seeds, "no fork violated"},
-		{"an override keeps the checked history", "sequencer/storage.go", "a.machine.getEndSerial(), 0", "a.machine.getEndSerial(), a.machine.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
-		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 &&", "l.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyASilentMirror", "no fork violated"},
-		{"silent readers lose a revocation", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "ready without the revocation"},
-		{"silent readers count as consent", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
+		{"a restored history counts as checked", history, "id != 0 && id == s.state.GetCheckedHistoryID()", "id != 0 && s.state.GetCheckedHistoryID() != 0", ".", seeds, "no fork violated"},
+		{"an override keeps the checked history", "sequencer/state/machine.go", "m.getEndSerial(), 0", "m.getEndSerial(), m.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
+		{"silent mirrors count as consent", history, "len(d.listAwaitedNodes()) == 0 &&", "d.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyASilentMirror", "no fork violated"},
+		{"silent readers lose a revocation", history, "range d.history.readerErrors {", "range d.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "ready without the revocation"},
+		{"silent readers count as consent", history, "range d.history.readerErrors {", "range d.history.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", sequencerTests, "TestPendingCheckpointOfALaterLog", "has halted"},
-		{"seals signed without a record", records, "sizes.Seal.Size <= l.getRecordedSize(log.Number)", "true", ".", "TestCheckpointThatNoMirror", "no fork violated"},
+		{"seals signed without a record", records, "sizes.Seal.Size <= r.getRecordedSize(log.Number)", "true", ".", "TestCheckpointThatNoMirror", "no fork violated"},
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
-		{"seal records ignored", history, "l.checkHeldSeals()", "history.seals = nil", sequencerTests, "TestCheckpointInFlight", "has halted"},
-		{"no read after the record", records, "l.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
+		{"seal records ignored", history, "d.checkHeldSeals()", "history.seals = nil", sequencerTests, "TestCheckpointInFlight", "has halted"},
+		{"no read after the record", records, "r.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
 		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorFloorsFollow", "liveness violated"},
-		{"later logs ignored", history, "int(logNumber)-int(l.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
-		{"closed logs ignored", "sequencer/leader_closedlogs.go", "&& number > 1", "&& false", ".", "TestBackupWithAnUncommittedMove", "(events|I7) violated"},
-		{"waiver replaces the quorum", history, "== 0 && l.hasMirrorQuorum()", "== 0 || len(history.waiver.MirrorIDs) > 0", sequencerTests, "TestWaiverDoesNotReplace", "expected a wait"},
-		{"unconfirmed history needs only a quorum", history, "l.replica.IsHistoryConfirmed(checkedID) &&", "", sequencerTests, "TestRestartDuringASuspension", "ready without an answer"},
-		{"late seal records ignored", "sequencer/leader.go", "l.checkHeldSeals()", "", sequencerTests, "TestWaivedNodeThatReturns", "has halted"},
+		{"later logs ignored", history, "int(logNumber)-int(d.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
+		{"closed logs ignored", "sequencer/rollback_closedlogs.go", "&& number > 1", "&& false", ".", "TestBackupWithAnUncommittedMove", "(events|I7) violated"},
+		{"waiver replaces the quorum", history, "== 0 && d.hasMirrorQuorum()", "== 0 || len(history.waiver.MirrorIDs) > 0", sequencerTests, "TestWaiverDoesNotReplace", "expected a wait"},
+		{"unconfirmed history needs only a quorum", history, "d.replica.IsHistoryConfirmed(checkedID) &&", "", sequencerTests, "TestRestartDuringASuspension", "ready without an answer"},
+		{"late seal records ignored", "sequencer/leader.go", "l.detector.checkHeldSeals()", "", sequencerTests, "TestWaivedNodeThatReturns", "has halted"},
 		{"log closed without its events", restore, "r.restoreHead, r.restoreEvents)", "r.restoreHead)", ".", seeds, "(events|I7|I5) violated"},
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "is not closed"},
-		{"restored entries never claimed", "sequencer/machine_runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", ".", seeds, "I5 violated"},
+		{"restored entries never claimed", "sequencer/state/runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", ".", seeds, "I5 violated"},
 		{"returned revocations not repeated", "reader/closedlogs.go", "if event.IsDeferrable(certifiedEnd) {", "if false {", sequencerTests, "TestReturnedReaderHasLost", "has the revocation"},
 		{"events of another history kept", "reader/closedlogs.go", "if !progress.lacksEvents {", "if true {", sequencerTests, "TestReturnedReaderWithoutARevocation", "ready without the revocation"},
 	}

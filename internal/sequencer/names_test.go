@@ -1,0 +1,31 @@
+package sequencer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+func BenchmarkReadCertificateNames(b *testing.B) {
+	store := testutil.Must(logstore.Open(logstore.Options{Tiles: tilestore.Options{FS: vfs.Default, Directory: b.TempDir()}}))
+	defer store.Close()
+	log := testutil.Must(store.OpenLog(1))
+	entries := testutil.Must(loggen.NewEntrySource("\x01", maxNamedEntries, time.Unix(testTime, 0))).Generate(new(loggen.EntryBuffer), 0, maxNamedEntries)
+	testutil.RequireNoError(b, errors.Join(log.Tiles.Append(0, entries, tilestore.HashEntries(entries)), store.Sync()))
+	serials := mtc.SerialRange{Start: mtc.NewSerial(1, 0), End: mtc.NewSerial(1, maxNamedEntries)}
+	for b.Loop() {
+		names, err := readCertificateNames(log, serials, markRevoked(serials, nil, nil), time.Unix(testTime, 0))
+		if err != nil || len(names.NameCounts) != maxNamedEntries {
+			b.Fatalf("error %v, expected the names of %d certificates", err, maxNamedEntries)
+		}
+	}
+	b.ReportMetric(float64(b.N*maxNamedEntries)/b.Elapsed().Seconds(), "entries/s")
+}

@@ -1,0 +1,141 @@
+package revocation
+
+import (
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	cryptobyteasn1 "golang.org/x/crypto/cryptobyte/asn1"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+const (
+	crlValidity       = 4 * 24 * time.Hour
+	crlRefreshSeconds = 6 * 60 * 60
+	// crlRetentionSeconds is how long CRLs list an expired certificate. It exceeds crlRefreshSeconds,
+	// so one scheduled CRL beyond the expiry lists it (RFC 5280, Section 3.3).
+	crlRetentionSeconds = state.DaySeconds
+	// After each set of CRLs the leader pauses for minCRLPause and about ten times that set's CPU time, so that a mass
+	// revocation does not occupy a core. The size gives that time, because the elapsed time includes every stall.
+	minCRLPause     = 500 * time.Millisecond
+	crlPausePerByte = 200 * time.Nanosecond
+	// crlIdleTimeout is how long a superseded set is kept after its replacement or its last fetch.
+	crlIdleTimeout = 5 * time.Second
+)
+
+// CRLPublisher issues the CRLs of all partitions together.
+type CRLPublisher struct {
+	*Config
+	task      leadertask.Task
+	transfers transferCache
+
+	// entries contains the single revocations below nextEvent, by partition. It belongs to the running task.
+	entries   [sequencerapi.CRLPartitionCount][]crlEntry
+	nextEvent sequencerapi.EventPosition
+}
+
+// NewCRLPublisher returns a publisher without CRLs.
+func NewCRLPublisher(config *Config) *CRLPublisher {
+	return &CRLPublisher{Config: config, transfers: transferCache{partBytes: config.PartBytes, idleTimeout: crlIdleTimeout, keepsUnreadSets: true}}
+}
+
+// GetNumber returns the number of the current CRLs, or 0.
+func (p *CRLPublisher) GetNumber() uint64 { return p.transfers.current.Number }
+
+// ReadPart returns a part of a CRL that is current, or was until recently.
+func (p *CRLPublisher) ReadPart(request *sequencerapi.CRLRequest) (*sequencerapi.CRLReply, error) {
+	part := p.transfers.readPart(request.Number, int(request.Partition), request.Offset, p.Loop.Monotonic())
+	if part == nil {
+		return nil, fmt.Errorf("%w: partition %d of CRL number %d is not current", rpc.ErrRejected, request.Partition, request.Number)
+	}
+	return part, nil
+}
+
+// IssueIfDue issues CRLs of at least minNumber at the start of a leadership, after revocations, and periodically.
+func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
+	current := &p.transfers.current
+	age := p.Loop.Now().Unix() - current.ThisUpdate
+	if current.Number >= minNumber && current.scope.Includes(p.State) && -state.MaxClockSkewSeconds < age && age < crlRefreshSeconds {
+		return
+	}
+	p.StartTask(&p.task, "issue CRLs", func(finish func(error)) {
+		p.commitScope(minNumber, finish, func(record state.CRLRecord, scope state.RevocationScope) {
+			add := func(revocation *sequencerapi.Revocation) {
+				p.addEntry(revocation, p.State.GetEvents().GetRevocationTime(revocation.Serial, revocation.RevokedAt))
+			}
+			p.visitRevocations(p.nextEvent, scope.NextEvent, add, finish, func() {
+				p.nextEvent = scope.NextEvent
+				expired, unknown := p.State.ListExpiredSizes(), p.State.ListUnknownRanges(record.ThisUpdate)
+				leadertask.RunOffLoop(p.Runner, func() ([][]byte, error) {
+					return p.signCRLs(record, state.MergeSerialRanges(append(unknown, scope.ListRanges(expired)...)), expired)
+				}, finish, func(crls [][]byte) {
+					now, pause := p.Loop.Monotonic(), minCRLPause
+					for _, crl := range crls {
+						pause += time.Duration(len(crl)) * crlPausePerByte
+					}
+					p.transfers.publish(documentSet{CRLRecord: record, scope: scope, documents: crls}, now)
+					p.task.PauseUntil(now + pause)
+					finish(nil)
+				})
+			})
+		})
+	})
+}
+
+func (p *CRLPublisher) addEntry(revocation *sequencerapi.Revocation, revokedAt int64) {
+	partition := &p.entries[sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))]
+	*partition = append(*partition, crlEntry{revocation.Serial, revokedAt, revocation.NotAfter, revocation.Reason})
+}
+
+// signCRLs runs off the loop.
+func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange, expired verify.ExpiredSizes) ([][]byte, error) {
+	var extensions []pkix.Extension
+	if len(ranges) > 0 {
+		// It is not critical, because other verifiers would then refuse the CRL for all certificates.
+		value, err := asn1.Marshal(mtc.AppendSerialRanges(nil, ranges))
+		if err != nil {
+			return nil, err
+		}
+		extensions = append(extensions, pkix.Extension{Id: verify.OIDRevokedRanges, Value: value})
+	}
+	crls, entries := make([][]byte, len(p.entries)), &p.entries
+	for partition := range entries {
+		distributionPoint, err := marshalDistributionPoint(p.PrefixURLs, partition)
+		if err != nil {
+			return nil, err
+		}
+		entries[partition] = compactCRLEntries(entries[partition], expired)
+		crls[partition], err = createCRL(p.Certificate, p.Key, record, entries[partition], append([]pkix.Extension{distributionPoint}, extensions...))
+		if err != nil {
+			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)
+		}
+	}
+	return crls, nil
+}
+
+// marshalDistributionPoint returns an issuingDistributionPoint extension with the URL of
+// partition under each of prefixURLs, and onlyContainsUserCerts (RFC 5280, Section 5.2.5).
+func marshalDistributionPoint(prefixURLs []string, partition int) (pkix.Extension, error) {
+	var builder cryptobyte.Builder
+	builder.AddASN1(cryptobyteasn1.SEQUENCE, func(point *cryptobyte.Builder) {
+		point.AddASN1(cryptobyteasn1.Tag(0).ContextSpecific().Constructed(), func(name *cryptobyte.Builder) {
+			name.AddASN1(cryptobyteasn1.Tag(0).ContextSpecific().Constructed(), func(fullName *cryptobyte.Builder) {
+				for _, prefixURL := range prefixURLs {
+					url := sequencerapi.FormatCRLURL(prefixURL, partition)
+					fullName.AddASN1(cryptobyteasn1.Tag(6).ContextSpecific(), func(uri *cryptobyte.Builder) { uri.AddBytes([]byte(url)) })
+				}
+			})
+		})
+		point.AddASN1(cryptobyteasn1.Tag(1).ContextSpecific(), func(flag *cryptobyte.Builder) { flag.AddUint8(0xff) })
+	})
+	value, err := builder.Bytes()
+	return pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 28}, Critical: true, Value: value}, err
+}

@@ -1,0 +1,381 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// lateAnswerTimeout is how long the check waits for the remaining nodes once a quorum of mirrors has
+	// answered. Later answers are still examined, and can still halt the sequencer.
+	lateAnswerTimeout = 250 * time.Millisecond
+	// lateQueryInterval paces the queries to nodes that have not answered when the check passes.
+	lateQueryInterval = 2 * time.Second
+)
+
+// rollbackDetector keeps a leader from signing or answering on the basis of a state that has lost committed commands, which
+// Raft cannot notice if all replicas return with old disks. It compares the state with what mirrors and readers have, and commits
+// a halt if one of them is ahead. It has three parts:
+//
+//   - historyCheck runs once in each history of the Raft group. Until it passes, the leader signs nothing and gives no final answer.
+//   - rollbackCheck runs at the start of each leadership. Until it passes, the leader appends, certifies and revokes nothing.
+//   - mirrorClaims examines the pending sizes in the responses to uploads, at any time. The leader starts nothing meanwhile.
+//
+// A node that is ahead of a deposed leader proves nothing, so each contradiction must persist after a linearizable read.
+type rollbackDetector struct {
+	*leadership
+	history historyCheck
+	check   rollbackCheck
+	claims  mirrorClaims
+	// isQueried is parallel to config.Mirrors, and false for those that had retired when the leadership began.
+	isQueried []bool
+	sealTask  leadertask.Task
+}
+
+// start queries the mirrors and readers.
+func (d *rollbackDetector) start() {
+	for _, mirror := range d.config.Mirrors {
+		d.isQueried = append(d.isQueried, !mirror.isRetired(d.loop.Now()))
+	}
+	d.startHistoryCheck()
+	d.startRollbackCheck()
+}
+
+// watchUploads makes the uploader of the mirror with index report the responses that may reveal a rollback.
+func (d *rollbackDetector) watchUploads(index int, config *mirrorclient.Config) {
+	config.OnAhead = func(claimedSize, targetSize uint64) { d.examineClaim(index, claimedSize, targetSize) }
+	config.OnInconsistent = func() { d.examineInconsistency(d.config.Mirrors[index]) }
+}
+
+// checkPassed returns why the leader may accept no run yet, or nil.
+func (d *rollbackDetector) checkPassed() error {
+	switch {
+	case d.check.passed:
+		return nil
+	case d.loop.Monotonic()-d.startTime < quorumLossDelay:
+		return fmt.Errorf("%w: the new leader is checking for a rollback", rpc.ErrUnavailable)
+	case !d.history.isVerified:
+		return fmt.Errorf("%w: %s", rpc.ErrOverloaded, d.describeHistoryCheck())
+	}
+	return fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors; no answer from %s",
+		rpc.ErrOverloaded, d.config.MirrorQuorum, describeMirrorErrors(d.config.Mirrors, d.check.mirrorErrors))
+}
+
+// proposeChecked proposes c only after the rollback check, so that no event takes the position of
+// a lost one.
+func (d *rollbackDetector) proposeChecked(c *state.Command, done func(any, error)) {
+	switch {
+	case d.halted:
+		done(nil, d.state.NewHaltError())
+	case !d.check.passed:
+		done(nil, fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors", rpc.ErrUnavailable, d.config.MirrorQuorum))
+	default:
+		d.propose(c, done)
+	}
+}
+
+// rollbackCheck looks for proof that the whole group has lost committed state, which Raft cannot
+// detect. Every certified checkpoint is on a quorum of mirrors, and so on one of those that answer.
+type rollbackCheck struct {
+	answered           []bool        // the mirrors whose checkpoint is a prefix of the log
+	mirrorErrors       []error       // parallel to answered: why a mirror has not answered
+	pendingCount       int           // nodes that have neither answered nor failed yet
+	contradictionCount int           // answers that may contradict the state, pending a linearizable read or the archive
+	quorumTime         time.Duration // when a quorum had answered; 0 before
+	largestSize        uint64        // of the mirrors' checkpoints
+	minCRLNumber       uint64        // see skipCRLNumbers
+	task               leadertask.Task
+	passed             bool
+
+	cosignatures []datedCosignature // parallel to answered; zero unless the checkpoint has uncertified entries
+}
+
+// startRollbackCheck queries every mirror and reader until it answers.
+func (d *rollbackDetector) startRollbackCheck() {
+	d.check.answered = make([]bool, len(d.config.Mirrors))
+	d.check.mirrorErrors = make([]error, len(d.config.Mirrors))
+	d.check.cosignatures = make([]datedCosignature, len(d.config.Mirrors))
+	for i, isQueried := range d.isQueried {
+		if isQueried {
+			d.check.mirrorErrors[i] = errNoResponse
+			d.queryUntilAnswered(func(done func(error)) {
+				d.queryMirror(i, func(err error) {
+					d.check.mirrorErrors[i] = err
+					done(err)
+				})
+			})
+		}
+	}
+	d.history.readerErrors = slices.Repeat([]error{errNoResponse}, len(d.config.ListReaders()))
+	d.history.closedLogsCompared = make([]bool, len(d.history.readerErrors))
+	for i := range d.history.readerErrors {
+		d.queryUntilAnswered(func(done func(error)) {
+			d.queryReader(i, func(err error) {
+				d.history.readerErrors[i] = err
+				done(err)
+			})
+		})
+	}
+}
+
+func (d *rollbackDetector) queryUntilAnswered(query func(done func(error))) {
+	d.check.pendingCount++
+	isFirst := true
+	var attempt func()
+	attempt = func() {
+		query(func(err error) {
+			if isFirst {
+				isFirst = false
+				d.check.pendingCount--
+			}
+			if err != nil && d.check.passed {
+				d.After(lateQueryInterval, attempt)
+			} else if err != nil {
+				d.After(tickInterval, attempt)
+			}
+			d.advanceLeader()
+		})
+	}
+	d.Post(attempt)
+}
+
+func (d *rollbackDetector) queryMirror(index int, done func(error)) {
+	mirror := d.config.Mirrors[index]
+	d.fetchCosignedCheckpoint(mirror, func(checkpoint *mtc.SignedCheckpoint, err error) {
+		if err != nil || !d.IsActive() {
+			done(err)
+			return
+		}
+		tree := mtc.Checkpoint{Root: mtc.HashEmpty()}
+		if checkpoint != nil {
+			tree = checkpoint.Checkpoint
+		}
+		findContradiction := func() (string, error) {
+			return d.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
+		}
+		d.checkAnswer(findContradiction, func(err error) {
+			if err == nil {
+				d.check.answered[index], d.check.largestSize = true, max(d.check.largestSize, tree.Size)
+				d.recordCosignature(index, checkpoint)
+			}
+			done(err)
+		})
+	})
+}
+
+// queryReader looks the reader up each time, because a reload may have replaced or removed it.
+func (d *rollbackDetector) queryReader(index int, done func(error)) {
+	readers := d.config.ListReaders()
+	if index >= len(readers) {
+		d.history.closedLogsCompared[index] = true
+		done(nil)
+		return
+	}
+	readerapi.GetStoredHead.Go(readers[index], &rpc.Empty{}, confirmTimeout, func(head *sequencerapi.Head, err error) {
+		d.Post(func() {
+			if err != nil {
+				done(err)
+				return
+			}
+			d.history.hasEmptyReader = d.history.hasEmptyReader || len(head.Logs) == 0
+			for _, tree := range head.SealedTrees {
+				d.history.addSeal(fmt.Sprint("reader ", index+1), tree)
+			}
+			d.skipCRLNumbers(head.CRLNumber)
+			d.compareClosedLogs(readers[index], head, d.getFirstCheckedLog(), func(err error) {
+				if d.history.closedLogsCompared[index] = err == nil; err != nil {
+					done(err)
+					return
+				}
+				d.checkAnswer(func() (string, error) { return d.checkReaderHead(head) }, done)
+			})
+		})
+	})
+}
+
+// skipCRLNumbers makes the next CRLs and revocation list follow a number that a reader holds, if the state has lost it.
+func (d *rollbackDetector) skipCRLNumbers(held uint64) {
+	// The reader may lack the last numbers. The clock covers those, unless the numbers are ahead of it.
+	const margin = 1_000_000
+	if held <= d.state.GetCRLNumber() {
+		return
+	}
+	if int64(held) > d.loop.Now().UnixMilli() {
+		held += margin
+	}
+	d.check.minCRLNumber = max(d.check.minCRLNumber, held+1)
+}
+
+// checkPrefix returns how a checkpoint of the CA contradicts the current log, or "".
+func (d *rollbackDetector) checkPrefix(holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
+	if logSize := d.state.GetCurrentLog().Size; size > logSize {
+		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d has %d entries", holder, size, d.log.Number, logSize), nil
+	}
+	if d.log.Tiles.IsRootArchived(size) {
+		d.checkArchivedPrefix(holder, size, root)
+		return "", nil
+	}
+	return compareRoot(d.log, holder, size, root)
+}
+
+// checkArchivedPrefix compares a root off the loop, until the archive answers. Only a size beyond the
+// published one delays the checks: a conflict below it is a fork that has already been cosigned.
+func (d *rollbackDetector) checkArchivedPrefix(holder string, size uint64, root mtc.Hash) {
+	log, heldCount := d.log, int(countTrue(size > d.state.GetPublishedSize()))
+	d.check.contradictionCount += heldCount
+	var attempt func()
+	attempt = func() {
+		leadertask.RunOffLoop(d.Runner, func() (string, error) { return compareRoot(log, holder, size, root) },
+			func(error) { d.After(lateQueryInterval, attempt) },
+			func(contradiction string) {
+				d.check.contradictionCount -= heldCount
+				d.checkAnswer(func() (string, error) { return contradiction, nil }, func(error) { d.advanceLeader() })
+			})
+	}
+	attempt()
+}
+
+func compareRoot(log *logstore.Log, holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
+	if err = log.VerifyRoot(size, root); errors.Is(err, tilestore.ErrConflict) {
+		return fmt.Sprintf("%s holds a checkpoint of size %d that is not a prefix of log %d", holder, size, log.Number), nil
+	} else if errors.Is(err, tilestore.ErrPruned) {
+		return "", nil // The checkpoint is older than anything that a rollback could have lost.
+	}
+	return "", err
+}
+
+// checkReaderHead returns how a reader's head contradicts the state, or "". What a reader holds of
+// a closed log does not matter, because the sequencer signs nothing more for it.
+func (d *rollbackDetector) checkReaderHead(head *sequencerapi.Head) (contradiction string, err error) {
+	logNumber := int(d.log.Number)
+	switch {
+	case len(head.Logs) < logNumber:
+		return "", nil
+	case len(head.Logs) > logNumber:
+		return fmt.Sprintf("a reader holds log %d, but the current log is %d", len(head.Logs), logNumber), nil
+	case head.Logs[logNumber-1].Size > d.state.GetPublishedSize():
+		return fmt.Sprintf("a reader has published size %d of log %d, but the certified size is %d",
+			head.Logs[logNumber-1].Size, logNumber, d.state.GetPublishedSize()), nil
+	case head.NextEvent > d.state.GetNextEvent():
+		return fmt.Sprintf("a reader holds %d landmarks or revocations that the sequencer lacks", head.NextEvent-d.state.GetNextEvent()), nil
+	}
+	differing, err := head.FindDifferingEvent(d.log.Number, func(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+		return state.ListEvents(d.replica.State(), start, end)
+	})
+	if err != nil {
+		return "", err
+	} else if differing != nil {
+		return fmt.Sprintf("a reader holds another landmark or revocation at position %#x", differing.Position), nil
+	}
+	return d.checkPrefix("a reader", head.Logs[logNumber-1].Size, head.Logs[logNumber-1].Root)
+}
+
+// checkAnswer halts the sequencer if a contradiction persists after a linearizable read. Without
+// that read, a deposed leader would mistake its successor's progress for a rollback.
+func (d *rollbackDetector) checkAnswer(findContradiction func() (string, error), done func(error)) {
+	d.checkLogAnswer(d.log.Number, findContradiction, done)
+}
+
+// checkLogAnswer is checkAnswer for any log.
+func (d *rollbackDetector) checkLogAnswer(logNumber uint16, findContradiction func() (string, error), done func(error)) {
+	if contradiction, err := findContradiction(); contradiction == "" {
+		done(err)
+		return
+	}
+	d.check.contradictionCount++
+	var attempt func()
+	retryOnError := func(err error) {
+		if err != nil {
+			d.After(leadertask.RetryDelay, attempt)
+		}
+	}
+	attempt = func() {
+		d.replica.Read(func(err error) {
+			if err != nil || !d.IsActive() {
+				retryOnError(err)
+			} else if contradiction, err := findContradiction(); contradiction != "" {
+				d.commitHalt(logNumber, "rollback detected: "+contradiction, retryOnError)
+			} else {
+				d.check.contradictionCount--
+				done(err)
+			}
+		})
+	}
+	attempt()
+}
+
+// commitHalt halts for a contradiction in log logNumber.
+func (d *rollbackDetector) commitHalt(logNumber uint16, reason string, done func(error)) {
+	switch first := d.getFirstCheckedLog(); {
+	case logNumber < d.log.Number:
+		reason = fmt.Sprintf("%s; log %d is open again", reason, first)
+		d.commit(&state.Command{Reopening: &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: reason}}, done)
+	case first < d.log.Number && d.awaitsClosedLogComparison():
+		done(errNoResponse) // After a restore of the current log, no leader would compare the closed ones.
+	default:
+		d.commit(&state.Command{HaltReason: reason}, done)
+	}
+}
+
+// awaitsClosedLogComparison reports whether a reader that the operator has not waived has yet to compare the closed logs.
+func (d *rollbackDetector) awaitsClosedLogComparison() bool {
+	for i, isCompared := range d.history.closedLogsCompared {
+		if !isCompared && !slices.Contains(d.history.waiver.ReaderIndexes, i) {
+			return true
+		}
+	}
+	return false
+}
+
+// advanceRollbackCheck passes the check with a linearizable read after the answers.
+func (d *rollbackDetector) advanceRollbackCheck() {
+	check, now := &d.check, d.loop.Monotonic()
+	if !d.config.hasQuorum(check.answered, d.loop.Now()) {
+		return
+	}
+	if check.quorumTime == 0 {
+		check.quorumTime = now
+	}
+	if check.contradictionCount > 0 || check.pendingCount > 0 && now < check.quorumTime+lateAnswerTimeout {
+		return
+	}
+	d.StartTask(&check.task, "rollback check", func(finish func(error)) {
+		d.replica.Read(func(err error) {
+			check.passed = err == nil && check.contradictionCount == 0
+			finish(err)
+		})
+	})
+}
+
+// datedCosignature shows that the CA had signed the first size entries at a Unix time.
+type datedCosignature struct {
+	size     uint64
+	signedBy int64
+}
+
+// computeSignedBy returns a Unix time after the CA's signature on the checkpoint that has cosignature.
+func computeSignedBy(cosignature mtc.NoteSignature) int64 {
+	return int64(cosignature.Timestamp()) + signingMarginSeconds
+}
+
+// recordCosignature keeps the time at which a mirror cosigned checkpoint, which is nil or a prefix of the log.
+func (d *rollbackDetector) recordCosignature(mirrorIndex int, checkpoint *mtc.SignedCheckpoint) {
+	if checkpoint == nil || checkpoint.Size <= d.state.GetCurrentLog().CertifiedSize {
+		return
+	}
+	if cosignature, err := d.config.Mirrors[mirrorIndex].Verifier.VerifyCheckpoint(checkpoint); err == nil {
+		d.check.cosignatures[mirrorIndex] = datedCosignature{checkpoint.Size, computeSignedBy(cosignature)}
+	}
+}

@@ -1,0 +1,147 @@
+package sequencer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// mirrorClaims tracks the pending sizes beyond the log that mirrors report in responses to uploads.
+//
+// A mirror accepts only checkpoints with the CA's signature, so such a size means that the group has lost a seal, and its
+// next signature could be a second root. tlog-mirror gives no way to read that checkpoint: the size is unsigned, and has no
+// root. It halts the sequencer nevertheless, unless the mirror's next response withdraws it
+// (journal/foreign-mirror-pending-size.md).
+type mirrorClaims struct {
+	// openCount is the number of claims under examination. The leader starts nothing while it is positive.
+	openCount int
+	// withdrawnSizes holds, by mirror index, the last claim that was examined. Repeating it delays no round.
+	withdrawnSizes map[int]uint64
+}
+
+func (m Mirror) getMonitoringTransport() mirrorclient.Transport {
+	return cmp.Or(m.MonitoringTransport, m.Transport)
+}
+
+func (m Mirror) describe() string { return "mirror " + m.Verifier.ID().String() }
+
+// examineClaim halts the sequencer unless the mirror with index withdraws claimedSize. signedSize, which is smaller, is
+// the largest size that this leader or an earlier one is known to have signed.
+func (d *rollbackDetector) examineClaim(index int, claimedSize, signedSize uint64) {
+	if !d.IsActive() || d.claims.withdrawnSizes[index] == claimedSize {
+		return
+	}
+	if d.claims.withdrawnSizes == nil {
+		d.claims.withdrawnSizes = make(map[int]uint64)
+	}
+	d.claims.withdrawnSizes[index] = claimedSize
+	d.claims.openCount++
+	closeClaim := func(err error) {
+		if err != nil {
+			delete(d.claims.withdrawnSizes, index) // The uploader's next attempt repeats the claim.
+		}
+		d.claims.openCount--
+		d.advanceLeader()
+	}
+	mirror, origin := d.config.Mirrors[index], mtc.LogOrigin(d.ca.ID, d.log.Number)
+	mirrorclient.FetchPendingCheckpoint(d.loop, mirror.getMonitoringTransport(), origin, d.signer.Verifier(), func(pending *mtc.SignedCheckpoint, err error) {
+		if err == nil {
+			d.checkMirrorCheckpoint(mirror, d.log.Number, pending, closeClaim)
+			return
+		}
+		mirrorclient.FetchPendingSize(d.loop, mirror.Transport, origin, d.signer, func(size uint64, err error) {
+			if !d.IsActive() || err == nil && size <= signedSize {
+				closeClaim(nil)
+				return
+			}
+			d.haltForClaim(mirror, d.log.Number, claimedSize, signedSize)
+		})
+	})
+}
+
+// haltForClaim commits the halt after a linearizable read, which rules out that the mirror has the checkpoint of a later leader.
+func (d *rollbackDetector) haltForClaim(mirror Mirror, logNumber uint16, claimedSize, sealedSize uint64) {
+	contradiction := fmt.Sprintf("%s claims a pending checkpoint of size %d of log %d, beyond the sealed size %d%s",
+		mirror.describe(), claimedSize, logNumber, sealedSize, sequencerapi.UnsignedClaimSuffix)
+	d.checkLogAnswer(logNumber, func() (string, error) { return contradiction, nil }, func(error) {})
+}
+
+// examineInconsistency halts the sequencer if mirror, which has rejected a consistency proof, shows a checkpoint of another
+// branch. The rejection alone causes no halt: a corrupt request gives it too, and it cannot prevent a second root any more.
+func (d *rollbackDetector) examineInconsistency(mirror Mirror) {
+	check := func(checkpoint *mtc.SignedCheckpoint, _ error) { // The uploader's next attempt repeats a failed query.
+		d.checkMirrorCheckpoint(mirror, d.log.Number, checkpoint, func(error) {})
+	}
+	origin := mtc.LogOrigin(d.ca.ID, d.log.Number)
+	mirrorclient.FetchPendingCheckpoint(d.loop, mirror.getMonitoringTransport(), origin, d.signer.Verifier(), func(pending *mtc.SignedCheckpoint, err error) {
+		if errors.Is(err, errors.ErrUnsupported) {
+			d.fetchCosignedCheckpoint(mirror, check)
+			return
+		}
+		check(pending, err)
+	})
+}
+
+// queryPendingSize compares a log with the pending size of a mirror that implements only tlog-mirror. A size beyond the
+// log halts the sequencer. One between the last seal and the end of the log delays the history check until a seal record or
+// the mirror's cosigned checkpoint supplies its root, and halts the sequencer too if that check has passed.
+func (d *rollbackDetector) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
+	origin := mtc.LogOrigin(d.ca.ID, logNumber)
+	mirrorclient.FetchPendingSize(d.loop, mirror.Transport, origin, d.signer, func(size uint64, err error) {
+		var sealedSize uint64
+		if logNumber <= d.log.Number {
+			sealedSize = d.state.GetLog(logNumber).Seal.Size
+		}
+		switch {
+		case !d.IsActive():
+		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && logNumber != d.log.Number:
+			done(nil) // For the current log, the status may come from a gateway whose mirror is down.
+		case err != nil || size <= sealedSize || logNumber == d.log.Number && size <= d.history.recordedSize:
+			done(err)
+		default:
+			mirrorclient.FetchCheckpoint(d.loop, mirror.getMonitoringTransport(), "/"+mtc.OriginHash(origin), origin, d.signer.Verifier(),
+				func(cosigned *mtc.SignedCheckpoint, _ error) {
+					d.checkMirrorCheckpoint(mirror, logNumber, cosigned, func(err error) {
+						switch {
+						case !d.IsActive() || cosigned != nil && cosigned.Size >= size || logNumber < d.getFirstCheckedLog():
+							done(err)
+						case !d.history.isVerified && logNumber == d.log.Number && size <= d.state.GetCurrentLog().Size:
+							done(fmt.Errorf("it claims pending size %d of log %d: %w", size, logNumber, errUnsealedSize))
+						default:
+							d.haltForClaim(mirror, logNumber, size, sealedSize)
+						}
+					})
+				})
+		}
+	})
+}
+
+// fetchCosignedCheckpoint passes done the mirror's checkpoint of the current log, or nil if it has none. A bucket responds
+// with 403 for a missing key, so that status means nil if add-checkpoint confirms that the mirror has nothing.
+func (d *rollbackDetector) fetchCosignedCheckpoint(mirror Mirror, done func(*mtc.SignedCheckpoint, error)) {
+	origin := mtc.LogOrigin(d.ca.ID, d.log.Number)
+	mirrorclient.FetchCheckpoint(d.loop, mirror.getMonitoringTransport(), "/"+mtc.OriginHash(origin), origin, d.signer.Verifier(),
+		func(cosigned *mtc.SignedCheckpoint, fetchErr error) {
+			if !errors.Is(fetchErr, mirrorclient.ErrForbidden) {
+				done(cosigned, fetchErr)
+				return
+			}
+			mirrorclient.ConfirmEmptyLog(d.loop, mirror.Transport, origin, d.signer, func(err error) { done(nil, err) })
+		})
+}
+
+// describeMirrorErrors names each mirror with its element of mirrorErrors, unless that is nil.
+func describeMirrorErrors(mirrors []Mirror, mirrorErrors []error) string {
+	var descriptions []string
+	for i, err := range mirrorErrors {
+		if err != nil {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%v)", mirrors[i].describe(), err))
+		}
+	}
+	return cmp.Or(strings.Join(descriptions, ", "), "none")
+}

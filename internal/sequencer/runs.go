@@ -1,0 +1,168 @@
+package sequencer
+
+import (
+	"errors"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/state"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// encodeRun returns the command for run. It runs off the loop, which limits the log's rate.
+func (s *Sequencer) encodeRun(run *sequencerapi.Run) ([]byte, error) {
+	now, err := s.readClock()
+	if err == nil {
+		// With a wrong time the entries would become null entries, whereas the shard keeps those of a refused run.
+		err = checkClockOffset(now, run.Time, "the shard's leader")
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range run.Entries {
+		run.Entries[i].Deadline = computeDeadline(&run.Entries[i], now)
+	}
+	return rpc.Encode(&state.Command{Time: now, Run: run}), nil
+}
+
+// computeDeadline returns the latest time for the first signature over entry, or 0 to log a null entry instead.
+func computeDeadline(entry *sequencerapi.RunEntry, now int64) int64 {
+	notBefore, notAfter, err := mtc.ReadEntryValidity(entry.Entry)
+	// RFC 5280 includes both ends in the validity period.
+	if err != nil || notBefore > now || notAfter-notBefore >= state.MaxLifetimeSeconds || entry.Deadline > now+maxDeadlineSeconds+signingMarginSeconds {
+		return 0
+	}
+	deadline := min(entry.Deadline, notBefore+maxBackdateSeconds, notAfter)
+	if deadline < now+admissionMarginSeconds {
+		return 0
+	}
+	return deadline
+}
+
+// handleSubmit proposes encoded, which is the command for run.
+func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(*sequencerapi.SubmitReply, error)) {
+	entryCount := uint64(len(run.Entries))
+	if entryCount > sequencerapi.MaxRunEntries || run.FirstSequence > mtc.MaxTreeSize {
+		reply(nil, newRejection("run has %d entries from sequence number %d; the limits are %d and %d",
+			entryCount, run.FirstSequence, sequencerapi.MaxRunEntries, uint64(mtc.MaxTreeSize)))
+		return
+	}
+	if err := l.checkAdmission(); err != nil {
+		l.metrics.refusedRuns.Inc()
+		reply(nil, err)
+		return
+	}
+	late, err := l.state.ListLateClaims(l.replica.State(), run)
+	if err != nil {
+		reply(nil, markUnavailable(err))
+		return
+	}
+	id, interval := state.NewStreamID(run.Shard, run.Epoch), state.SequenceInterval{Start: run.FirstSequence, End: run.FirstSequence + entryCount}
+	if len(late) > 0 { // The entries before run claim first.
+		nextSequence, hasGap, err := l.state.FindGap(l.replica.State(), run, l.loop.Now().Unix())
+		if err != nil {
+			reply(nil, markUnavailable(err))
+			return
+		}
+		if hasGap {
+			reply(&sequencerapi.SubmitReply{NextSequence: nextSequence}, nil)
+			return
+		}
+	}
+	l.proposedEntryCount += entryCount
+	nextRunDelay := l.certifier.scheduler.scheduleRun(run.Shard, entryCount)
+	finish := func(result any, err error) {
+		l.proposedEntryCount -= entryCount
+		if err == nil {
+			result.(*sequencerapi.SubmitReply).NextRunDelay = nextRunDelay
+			err = markUnavailable(l.recordUnmappedRun(id, interval))
+		}
+		replyWithResult(reply)(result, err)
+	}
+	propose := func(done func()) {
+		l.deadlines.revokeLateEntries(late, func(err error) {
+			if err != nil {
+				finish(nil, err)
+				done()
+				return
+			}
+			l.proposeEncoded(encoded, func(result any, err error) {
+				finish(result, err)
+				done()
+			})
+		})
+	}
+	l.certifier.scheduler.addRun(scheduledRun{propose: propose, fail: func(err error) { finish(nil, err) }})
+}
+
+// recordUnmappedRun adds run, which has been applied, to unmappedRuns if its first sequence number has no range.
+func (l *leader) recordUnmappedRun(id state.StreamID, run state.SequenceInterval) error {
+	if !l.IsActive() || !l.state.HasUnclaimedEntries() {
+		return nil
+	}
+	isMapped, err := state.IsSequenceMapped(l.replica.State(), id, run.Start)
+	if err == nil && !isMapped {
+		l.unmappedRuns[id] = run
+	}
+	return err
+}
+
+func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
+	var outcomes []state.Outcome
+	var err error
+	var examinedAt mtc.Serial
+	id := state.NewStreamID(request.Shard, request.Epoch)
+	l.longPolls.Wait(func() bool {
+		if l.leader == nil {
+			err = l.newNotLeaderError()
+			return true
+		}
+		// Apart from a recovery, which the timeout covers, only a certification adds outcomes.
+		if certified := mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().CertifiedSize); certified != examinedAt {
+			examinedAt = certified
+			outcomes, err = l.state.ListOutcomes(l.replica.State(), id, request.FirstSequence, l.leader.unmappedRuns[id])
+		}
+		return err != nil || len(outcomes) > 0
+	}, func(bool) {
+		if err != nil || len(outcomes) == 0 {
+			reply(&sequencerapi.AwaitCertifiedReply{}, err)
+			return
+		}
+		logs := make([]*logstore.Log, len(outcomes))
+		for i, found := range outcomes {
+			logs[i] = l.state.GetStore(found.FirstSerial.LogNumber())
+		}
+		l.loop.Go(func() { reply(readSpans(logs, outcomes)) }, func() {})
+	})
+}
+
+// readSpans runs off the loop. logs is parallel to outcomes.
+func readSpans(logs []*logstore.Log, outcomes []state.Outcome) (*sequencerapi.AwaitCertifiedReply, error) {
+	spans := make([]sequencerapi.Span, len(outcomes))
+	for i, found := range outcomes {
+		spans[i] = sequencerapi.Span{FirstSequence: found.FirstSequence, FirstSerial: found.FirstSerial}
+		if found.IsAbandoned {
+			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
+			continue
+		}
+		var err error
+		start := found.FirstSerial.Index()
+		spans[i].LeafHashes, err = logs[i].Tiles.ReadLeafHashes(start, start+found.Count)
+		if errors.Is(err, tilestore.ErrPruned) { // Only a landmark marks entries as expired, and a quiet log has none.
+			spans[i].LeafHashes, spans[i].IsPruned = make([]mtc.Hash, found.Count), true
+		} else if err != nil {
+			return nil, markUnavailable(err)
+		}
+		for offset, hash := range spans[i].LeafHashes {
+			if found.IsExpired && hash != mtc.HashLeaf(mtc.NullEntry()) {
+				spans[i].LeafHashes[offset] = mtc.Hash{}
+			}
+		}
+		for _, serial := range found.Revoked {
+			spans[i].LeafHashes[serial-found.FirstSerial] = mtc.Hash{}
+		}
+	}
+	return &sequencerapi.AwaitCertifiedReply{Spans: spans}, nil
+}

@@ -1,0 +1,109 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+const (
+	// maxRevokedRanges bounds the list that every relying party downloads.
+	maxRevokedRanges = 4096
+	// MaxRenewalWindows bounds the windows that have an unexpired certificate.
+	MaxRenewalWindows = 4096
+)
+
+// ErrRangeLimit is the reason of the Rejection of a revoked range beyond the limit.
+var ErrRangeLimit = fmt.Errorf("%w: the limit of %d revoked ranges with unexpired certificates is reached; "+
+	"extend or join earlier ranges, or revoke single certificates", rpc.ErrRejected, maxRevokedRanges)
+
+func (m *Machine) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now int64) (any, error) {
+	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
+	if err != nil {
+		return nil, err
+	}
+	// From here on checkEntry refuses the key, and the leader's key scan finds all earlier entries.
+	if c.BlockedKey != nil && !m.blockedKeys[c.BlockedKey.Hash] {
+		isOwn, err = true, m.addEvent(batch, sequencerapi.Event{BlockedKey: c.BlockedKey})
+	}
+	return &sequencerapi.RevokeReply{AlreadyRevoked: !isOwn, NextEvent: m.NextEvent}, err
+}
+
+// revokeCertificate records revocation unless the certificate is revoked for as strong a reason. It
+// reports whether the revocation in effect stems from the same request.
+func (m *Machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, now int64) (isOwn bool, err error) {
+	previous, err := readRevocation(batch, revocation.Serial)
+	if err != nil {
+		return false, err
+	}
+	revocation.RevokedAt = now
+	if previous != nil {
+		if previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise {
+			return previous.RequestID == revocation.RequestID && revocation.RequestID != 0, nil
+		}
+		revocation.RevokedAt, revocation.IsByOperator = previous.RevokedAt, revocation.IsByOperator || previous.IsByOperator
+	}
+	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation})
+}
+
+func (m *Machine) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now int64) error {
+	for _, revocation := range result.Revocations {
+		if _, err := m.revokeCertificate(batch, revocation, now); err != nil {
+			return err
+		}
+	}
+	m.ScannedKeyCount = max(m.ScannedKeyCount, result.ScannedKeyCount)
+	m.CheckedSerial = max(m.CheckedSerial, result.CheckedSerial)
+	return nil
+}
+
+// applyRevokedRange counts every earlier range against the limit, or with isMerged only those that relying parties would receive.
+func (m *Machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, isMerged bool, now int64) (any, error) {
+	contains := func(existing sequencerapi.RevokedRange) bool {
+		return existing.Start <= revoked.Start && revoked.End <= existing.End
+	}
+	if slices.ContainsFunc(m.events.RevokedRanges, contains) {
+		return nil, nil
+	}
+	if len(m.events.RevokedRanges) >= maxRevokedRanges {
+		extended := RevocationScope{revokedRanges: append(slices.Clip(m.events.RevokedRanges), revoked)}
+		if !isMerged || len(extended.ListRanges(m.listExpiredSizes())) > maxRevokedRanges {
+			return Rejection{ErrRangeLimit}, nil
+		}
+	}
+	revoked.RevokedAt = now
+	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})
+}
+
+func (m *Machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
+	if windows := m.events.RenewalWindows; len(windows) > 0 {
+		last := windows[len(windows)-1]
+		last.NextSerial = window.NextSerial // The log may have grown before a retry of the request.
+		if last == *window {
+			return nil
+		}
+	}
+	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: window})
+}
+
+// applyCRL numbers a set of CRLs. The number is at least the time in milliseconds, so that it also
+// increases across a rollback.
+func (m *Machine) applyCRL(proposed *CRLRecord, now int64) CRLRecord {
+	m.CRL = CRLRecord{Number: max(m.CRL.Number+1, proposed.Number, uint64(max(now, 0))*1000), ThisUpdate: now, NextEvent: proposed.NextEvent}
+	return m.CRL
+}
+
+// CountRenewalWindows returns how many windows have an unexpired certificate.
+func (v *View) CountRenewalWindows() (count int) {
+	expired := v.machine.listExpiredSizes()
+	for _, window := range v.machine.events.RenewalWindows {
+		if !expired.Contains(window.End - 1) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,175 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// A restored group commits the whole Raft log of its backup, whose end the original group may have
+// replaced. The functions in this file undo such commands during a halt.
+
+func (m restorer) discardUncommitted(batch *pebble.Batch, step *sequencerapi.RestoreStep) error {
+	if step.DiscardedRoot == m.getCurrentLog().Root {
+		if err := m.discardUnsealedEntries(batch); err != nil {
+			return err
+		}
+	}
+	if discarded := step.DiscardedEvent; discarded != nil {
+		stored, err := readRecord[sequencerapi.Event](batch, makeEventKey(discarded.Position))
+		if err == nil && reflect.DeepEqual(stored, discarded) {
+			err = m.discardEvents(batch, discarded.Position)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, event := range step.DeferredEvents {
+		if err := m.deferEvent(batch, event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardUnsealedEntries lowers the size and the high-water marks, so that shards submit the entries
+// again. The store keeps the entries until an append conflicts with them.
+func (m restorer) discardUnsealedEntries(batch *pebble.Batch) error {
+	log := m.getCurrentLog()
+	size := max(log.Seal.Size, log.CertifiedSize)
+	first := mtc.NewSerial(m.getLogNumber(), size)
+	firstEvent := m.NextEvent
+	err := errors.Join(m.discardRanges(batch, first, m.getEndSerial()), m.visitEvents(batch, sequencerapi.GetFirstEvent(m.getLogNumber()), func(event *sequencerapi.Event) error {
+		if event.GetRevokedEnd() > first {
+			firstEvent = min(firstEvent, event.Position)
+		}
+		return nil
+	}))
+	if err = errors.Join(err, m.discardEvents(batch, firstEvent)); err != nil {
+		return err
+	}
+	log.Size, log.HasStaleEntries, log.Recorded.End = size, true, min(log.Recorded.End, size)
+	log.Root, err = m.getCurrentStore().Tiles.Root(size)
+	return err
+}
+
+// discardRanges frees the sequence numbers of the entries in [first, end), which no entry follows.
+func (m *Machine) discardRanges(batch *pebble.Batch, first, end mtc.Serial) error {
+	ranges, err := ListSerialRanges(batch, first, end)
+	if err != nil {
+		return err
+	}
+	for _, discarded := range slices.Backward(ranges) {
+		discarded.Count = uint64(first - min(first, discarded.FirstSerial))
+		err = errors.Join(err, m.putRange(batch, discarded))
+		if discarded.Count == 0 {
+			err = errors.Join(err, batch.Delete(makeSerialKey(discarded.FirstSerial), nil),
+				batch.Delete(makeSequenceKey(NewStreamID(discarded.Shard, discarded.Epoch), discarded.FirstSequence), nil))
+		}
+	}
+	return errors.Join(err, deleteUnclaimedFrom(batch, first))
+}
+
+// applyReopening halts in the state from before a log was closed, which a restore treats as any older backup.
+// The store keeps the later entries and batch records until an append conflicts with them.
+func (m *Machine) applyReopening(batch *pebble.Batch, request *Reopening) (any, error) {
+	number, end := request.LogNumber, m.getEndSerial()
+	if number >= m.getLogNumber() || slices.ContainsFunc(m.Logs[number:], func(later Log) bool { return later.CertifiedSize > 0 }) {
+		return newRejection(rpc.ErrRejected, "log %d is not closed, or a later log has certified entries", number), nil
+	}
+	m.Logs, m.published, m.HaltReason = m.Logs[:number], slices.Clip(m.published[:number]), request.HaltReason
+	m.CheckedHistoryID = 0
+	log := m.getCurrentLog()
+	log.CertifiedSize, log.AbandonedCount, log.EventEnd, log.IsClosedAfterHalt = log.CertifiedSize-log.AbandonedCount, 0, 0, false
+	if m.CheckedSerial.LogNumber() > number {
+		m.CheckedSerial = 0
+	}
+	return nil, errors.Join(m.RecordCopiedEnd(end), m.discardRanges(batch, mtc.NewSerial(number+1, 0), end), m.discardEvents(batch, request.EventEnd))
+}
+
+func deleteUnclaimedFrom(batch *pebble.Batch, first mtc.Serial) error {
+	return visitKeys(batch, []byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, func(iterator *pebble.Iterator) (err error) {
+		for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+			if mtc.Serial(binary.BigEndian.Uint64(iterator.Key()[1+mtc.HashSize:])) >= first {
+				err = batch.Delete(iterator.Key(), nil)
+			}
+		}
+		return err
+	})
+}
+
+// discardEvents frees the positions from start. It defers the revocations, which another history may have acknowledged.
+func (m *Machine) discardEvents(batch *pebble.Batch, start sequencerapi.EventPosition) error {
+	certifiedEnd := mtc.NewSerial(m.getLogNumber(), m.getCurrentLog().CertifiedSize)
+	err := m.visitEvents(batch, start, func(event *sequencerapi.Event) (err error) {
+		if event.IsDeferrable(certifiedEnd) {
+			err = m.deferEvent(batch, *event)
+		}
+		if event.Revocation != nil {
+			err = errors.Join(err, batch.Delete(makeRevocationKey(event.Revocation.Serial, event.Position), nil))
+		}
+		return errors.Join(err, batch.Delete(makeEventKey(event.Position), nil))
+	})
+	m.NextEvent, m.LastRevocation = start, min(m.LastRevocation, start-1)
+	err = errors.Join(err, m.loadEvents(batch))
+	m.ScannedKeyCount = min(m.ScannedKeyCount, len(m.events.BlockedKeys))
+	return err
+}
+
+func (m *Machine) deferEvent(batch *pebble.Batch, event sequencerapi.Event) error {
+	encoded := rpc.Encode(&event)
+	hash := mtc.HashLeaf(encoded)
+	m.HasDeferredEvents = true
+	return batch.Set(append([]byte{prefixDeferred}, hash[:]...), encoded, nil)
+}
+
+// applyDeferredEvents repeats a bounded number of the deferred revocations. One that is in effect changes nothing.
+func (m *Machine) applyDeferredEvents(batch *pebble.Batch, now int64) error {
+	return visitKeys(batch, []byte{prefixDeferred}, []byte{prefixDeferred + 1}, func(iterator *pebble.Iterator) error {
+		m.HasDeferredEvents = iterator.First()
+		for i := 0; i < maxListedEvents && m.HasDeferredEvents; i, m.HasDeferredEvents = i+1, iterator.Next() {
+			event, err := rpc.Decode[sequencerapi.Event](iterator.Value())
+			if err == nil {
+				_, err = m.repeatEvent(batch, event, now)
+			}
+			if err = errors.Join(err, batch.Delete(iterator.Key(), nil)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// applyRepeatedEvents applies all of events, and returns the refusal of a range if there is one.
+func (m *Machine) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, now int64) (result any, err error) {
+	for i := range events {
+		refused, err := m.repeatEvent(batch, &events[i], now)
+		if err != nil {
+			return nil, err
+		}
+		if refused != nil {
+			result = refused
+		}
+	}
+	return result, nil
+}
+
+// repeatEvent gives a revocation, range or blocked key the next position, unless it is in effect. Its result is nil or a refusal.
+func (m *Machine) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
+	switch {
+	case event.Revocation != nil:
+		_, err = m.revokeCertificate(batch, *event.Revocation, now)
+	case event.RevokedRange != nil:
+		return m.applyRevokedRange(batch, *event.RevokedRange, true, now)
+	case event.BlockedKey != nil && !m.blockedKeys[event.BlockedKey.Hash]:
+		err = m.addEvent(batch, *event)
+	}
+	return nil, err
+}
