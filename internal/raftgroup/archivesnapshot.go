@@ -54,7 +54,8 @@ func (s *session) advanceSnapshots() {
 		if u.scrubber == nil {
 			u.scrubber = s.config.Archive.NewScrubber()
 		}
-		s.callSnapshotStore(u.scrubber.Step, func() { u.waitTicks = scrubIntervalTicks })
+		scrubber := u.scrubber
+		s.callSnapshotStore(scrubber.Step, func() { u.waitTicks = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)) })
 	}
 }
 

@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func listNames(store *MemoryStore, kind string) []string {
@@ -239,5 +243,21 @@ func TestPreviousGenerationIsKeptUntilItsMarkerIsDeleted(t *testing.T) {
 	commitSnapshot(t, archive, nil, SnapshotInfo{Generation: 2, Index: appendObjects(t, archive, 2, 1).Last.Index})
 	if names := store.ListNames(); countPrevious() != 0 || len(names) != 3 {
 		t.Errorf("the objects are %q, expected a manifest and the newest two of the log", names)
+	}
+}
+
+func TestScrubberDelayLimitsItsRate(t *testing.T) {
+	store := NewMemoryStore()
+	archive := newTestArchive(t, store, 1)
+	appendObjects(t, archive, 1, 2)
+	writer := testutil.Must(archive.BeginSnapshot(t.Context()))
+	for index := range byte(3) {
+		testutil.RequireNoError(t, writer.AddPart(t.Context(), fmt.Sprint("part-", index), bytes.Repeat([]byte{index}, 4*minScrubBytesPerSecond)))
+	}
+	testutil.Must(writer.Commit(t.Context(), SnapshotInfo{Generation: 1, Index: 4}))
+	scrubber := archive.NewScrubber()
+	testutil.RequireNoError(t, scrubber.Step(t.Context()))
+	if delay := scrubber.GetDelay(); delay != 4*time.Second {
+		t.Errorf("the delay after one part is %v, expected 4s", delay)
 	}
 }

@@ -4,12 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
-// A step reads up to this much of the snapshot, and of the log.
+// A step reads this much of the snapshot and of the log, in whole objects.
 const (
-	scrubStepBytes   = 2 << 20
+	scrubStepBytes   = 256 << 10
 	scrubStepObjects = 64
+)
+
+// The scrub reads minScrubBytesPerSecond, or as much as a cycle of maxScrubCycle needs.
+const (
+	minScrubBytesPerSecond = 256 << 10
+	maxScrubCycle          = 72 * time.Hour
 )
 
 // Scrubber reads the newest snapshot and the log after it, cyclically, so that corruption is found while the group can
@@ -21,14 +28,17 @@ type Scrubber struct {
 	nextPartName string
 	// lastObject is the cursor in the log: the last verified object without its entries, or nil at the snapshot.
 	lastObject *logObject
+	// stepBytes is what the last step has read of the snapshot and the log, and snapshotBytes the size of all parts.
+	stepBytes, snapshotBytes int64
 }
 
 // NewScrubber returns a scrubber at the start of a cycle.
 func (a *Archive) NewScrubber() *Scrubber { return &Scrubber{archive: a} }
 
-// Step verifies the head, the manifest and a few megabytes. It returns ErrDamaged only for corruption of the newest
+// Step verifies the head, the manifest and the next objects. It returns ErrDamaged only for corruption of the newest
 // generation, never for a race with pruning. An empty or suspended archive need not be complete, so it is not checked.
 func (s *Scrubber) Step(ctx context.Context) error {
+	s.stepBytes = 0
 	head, err := s.archive.FindHead(ctx)
 	if err != nil || head.Generation == 0 || head.IsSuspended {
 		return err
@@ -46,6 +56,12 @@ func (s *Scrubber) Step(ctx context.Context) error {
 		s.lastObject = nil
 	}
 	return err
+}
+
+// GetDelay returns the time that should pass between the last step and the next.
+func (s *Scrubber) GetDelay() time.Duration {
+	bytesPerSecond := max(minScrubBytesPerSecond, s.snapshotBytes/int64(maxScrubCycle.Seconds()))
+	return time.Duration(s.stepBytes) * time.Second / time.Duration(bytesPerSecond)
 }
 
 func (s *Scrubber) verifyGeneration(ctx context.Context, head Head) error {
@@ -77,6 +93,10 @@ func (s *Scrubber) loadSnapshot(ctx context.Context) error {
 	}
 	if !isUnchanged || s.nextPartName == "" {
 		s.snapshot, err = s.archive.FindSnapshot(ctx)
+		s.snapshotBytes = 0
+		for index := 0; s.snapshot != nil && index < len(s.snapshot.parts); index++ {
+			s.snapshotBytes += s.snapshot.parts[index].size
+		}
 	}
 	return err
 }
@@ -84,10 +104,11 @@ func (s *Scrubber) loadSnapshot(ctx context.Context) error {
 func (s *Scrubber) verifyParts(ctx context.Context) error {
 	parts := s.snapshot.parts
 	start, _ := s.snapshot.searchPart(s.nextPartName)
-	var size int64
+	// The caller waits at least a second between steps.
+	maxBytes := max(scrubStepBytes, s.snapshotBytes/int64(maxScrubCycle.Seconds()))
 	for index := start; index < len(parts); index++ {
 		s.nextPartName = parts[index].name
-		if size >= scrubStepBytes || index-start == scrubStepObjects {
+		if s.stepBytes >= maxBytes || index-start == scrubStepObjects {
 			return nil
 		}
 		_, err := s.snapshot.ReadPart(ctx, parts[index].name)
@@ -98,7 +119,7 @@ func (s *Scrubber) verifyParts(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		size += parts[index].size
+		s.stepBytes += parts[index].size
 	}
 	s.nextPartName = ""
 	return nil
@@ -125,6 +146,9 @@ func (s *Scrubber) verifyLog(ctx context.Context, head Head) error {
 	}
 	if err != nil {
 		return s.archive.classifySnapshotError(ctx, s.snapshot.manifest.sequence, err)
+	}
+	for _, object := range objects {
+		s.stepBytes += int64(object.size)
 	}
 	s.lastObject = objects[len(objects)-1]
 	s.lastObject.Entries = nil
