@@ -1,6 +1,6 @@
-# Two recoveries that trusted missing evidence
+# Recoveries that trusted missing evidence
 
-A review of `recover` on real processes found two faults. In both, a party that knew nothing counted as agreeing.
+A review of `recover` on real processes found two faults, and the simulation a third. In each, a party that knew nothing counted as agreeing.
 
 ## A replica that is down during `--until-index`
 
@@ -31,3 +31,14 @@ A shard that runs throughout has lost nothing, but would be suspected at its nex
 number every 2 s, and stores it. The closed log stores the number of shards, so that one which is added later starts by itself.
 
 The cost: an intact shard whose majority restarts during such an incident needs `recover` too, which fails its open orders and repeats its validations.
+
+## A finalization before the sequencer has responded
+
+One archive seed in 900 gave an order two leaves. Its shard was rolled back together with the archive while the sequencer had no leader. The archive confirmed the old
+disks, so the shard finalized that order again, under a later sequence number. The loss was then noticed, but after the override the old epoch's backlog was submitted. A directed test found
+worse: the sequence number for the comparison was in one leader's memory, so after a failover the new finalizations hid the loss altogether.
+
+| Option | Outcome |
+|---|---|
+| Store that sequence number, and submit the later entries as null entries after a loss | Two more stored fields and a rule in the submitter, for orders that can only wait. Rejected on paper. |
+| **Finalize nothing until the history is checked** | Chosen. It removed the remembered number. If a shard's majority restarts during an outage of the sequencer, its finalizations get 503 until that ends. |

@@ -24,16 +24,14 @@ var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with 
 // only what the shard has committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all
 // their disks are old or empty.
 //
-// Until the result is committed the shard submits no run, so the sequencer's position does not move. It also serves no account
-// and finalizes no order, unless the WAL archive confirms the history and the sequencer has failed to respond. With neither
-// answer it serves nothing, so that an archive which returns can replace the history.
+// Until the result is committed the shard finalizes no order and submits no run, so neither position moves, and no order gets a
+// second leaf. It also serves no account, unless the WAL archive confirms the history and the sequencer has failed to respond.
+// With neither answer it serves nothing, so that an archive which returns can replace the history.
 //
 // A sequencer that has lost a log may have lost the shard's position with it. So the check also fails, until an override, if
 // the state predates the closing of that log. A shard that runs throughout is not affected; see pollLostLog.
 type historyCheck struct {
 	historyID uint64
-	// start is the last stream before the first finalization of this check.
-	start     state.Stream
 	inFlight  bool
 	hasFailed bool
 	logged    *sequencerapi.ShardPosition // nil until the sequencer has answered
@@ -53,7 +51,15 @@ func (s *Shard) isHistoryConfirmed() bool {
 	return s.state.GetMetadata().HasFinalCopy && s.replica.IsHistoryConfirmed(s.state.GetMetadata().CheckedHistoryID)
 }
 
-// checkHistory returns an error while the accounts and sequence numbers of a leader may be those of old disks.
+// checkSequenceNumbers returns an error while the log may contain finalizations that the shard has lost.
+func (s *Shard) checkSequenceNumbers() error {
+	if s.isHistoryChecked() {
+		return nil
+	}
+	return errHistoryUnchecked
+}
+
+// checkHistory returns an error while the accounts of a leader may be those of old disks.
 func (s *Shard) checkHistory() error {
 	if check := s.historyCheck; s.leader == nil || s.isHistoryChecked() || check != nil && check.hasFailed && s.isHistoryConfirmed() {
 		return nil
@@ -63,10 +69,7 @@ func (s *Shard) checkHistory() error {
 
 // describeLoss returns what the sequencer has of the shard's current or a later epoch and the shard lacks, or "".
 func (s *Shard) describeLoss(check *historyCheck) string {
-	if last := s.state.GetLastStream(); last.Epoch != check.start.Epoch {
-		check.start = last
-	}
-	switch own, logged, accounts := check.start, check.logged, check.logged.Accounts; {
+	switch own, logged, accounts := s.state.GetLastStream(), check.logged, check.logged.Accounts; {
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
@@ -84,7 +87,7 @@ func (s *Shard) CheckServing() string {
 	}
 	id, isOverridden := s.replica.GetHistory()
 	if s.historyCheck == nil || s.historyCheck.historyID != id {
-		s.historyCheck = &historyCheck{historyID: id, start: s.state.GetLastStream()}
+		s.historyCheck = &historyCheck{historyID: id}
 	}
 	switch check := s.historyCheck; {
 	case check.inFlight:

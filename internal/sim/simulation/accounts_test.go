@@ -172,22 +172,35 @@ func TestShardWithoutItsArchiveServesNoAccountBeforeTheSequencerResponds(t *test
 	}
 }
 
-// The archive confirms the old disks, and the shard then uses more sequence numbers than it has lost.
+// The archive confirms the old disks, and the sequencer does not respond. A finalization would use a logged sequence
+// number, which hides the loss from the next leader, or give an order its second leaf.
 func TestShardThatIsRolledBackWithItsArchiveNoticesTheLoss(t *testing.T) {
 	s := startArchivedScenario(t)
+	var logged *order
+	s.prepareOrder(shardapi.AccountID{}, func(o *order) { logged = o })
+	s.waitUntil("an order is ready", s.isIdle)
 	rollBack, oldStore := s.backUpGroup(s.shard), s.archive.Store.Clone()
-	s.issue(1)
+	s.finalizeOrder(logged, func() {})
+	s.waitUntil("the order is valid", s.isIdle)
 	s.forgetOrdersAfter(2)
 	s.blockShardFromSequencer()
 	s.archive.ReplaceStore(oldStore)
 	rollBack()
-	for range 2 {
-		var prepared *order
-		s.prepareOrder(shardapi.AccountID{}, func(o *order) { prepared = o })
-		s.waitUntil("an order is ready", s.isIdle)
-		callShard(s, shardapi.FinalizeOrder, s.makeFinalization(prepared, s.Now()))
+	var later *order
+	s.prepareOrder(shardapi.AccountID{}, func(o *order) { later = o })
+	s.waitUntil("another order is ready", s.isIdle)
+	s.forgetOrdersAfter(2)
+	for _, o := range []*order{later, logged} {
+		callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(o, s.Now()), func(*shardapi.OrderReply) {})
+		s.run(3 * time.Second)
 	}
+	leader := s.shard.findLeader()
+	leader.Kill()
+	s.run(5 * time.Second)
+	leader.Start()
 	s.Heal()
 	s.run(5 * time.Second)
 	s.overrideDataLoss(s.shard)
+	s.issue(1)
+	s.finish()
 }

@@ -19,7 +19,7 @@ func listRecoveryMutations() []mutation {
 			`if check.logged.Epoch, check.logged.NextSequence = 0, 0; s.describeLoss(check) != "" { s.replica.RepeatOverride() }`,
 			".", "TestRepeatedRestoreFromOneBackup", "I5 violated",
 		},
-		{"later finalizations hide a loss", "shard/history.go", "last.Epoch != check.start.Epoch", "true", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
+		{"later finalizations hide a loss", "shard/handlers.go", "s.checkSequenceNumbers()", "s.checkHistory()", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
 		{"unconfirmed shard serves accounts", "shard/history.go", "check.hasFailed && s.isHistoryConfirmed()", "check.hasFailed", ".", "TestShardWithoutItsArchive", "served an account"},
 		{"accounts of format version 2 not fetched", "shard/history_accounts.go", "if !stored.IsAfter(own) ||", "if true ||", "../../shard", "TestBackupOfFormatVersion2", "expected a deactivated one"},
 		{
