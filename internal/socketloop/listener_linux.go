@@ -103,5 +103,14 @@ func (l adoptingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return adoptSocket(accepted.(pollerSocket), accepted.LocalAddr(), accepted.RemoteAddr().(*net.TCPAddr).AddrPort())
+	return Adopt(accepted)
+}
+
+// Adopt moves an unbuffered TCP connection of package net to the loop, with its socket options. It closes original.
+func Adopt(original net.Conn) (net.Conn, error) {
+	adopted, err := adoptSocket(original.(pollerSocket), original.LocalAddr(), original.RemoteAddr().(*net.TCPAddr).AddrPort())
+	if err != nil {
+		return nil, err
+	}
+	return adopted, nil
 }

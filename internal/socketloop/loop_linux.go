@@ -1,6 +1,7 @@
 package socketloop
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"slices"
@@ -34,6 +35,8 @@ type loop struct {
 	connections []*connection
 	lastID      int32
 	isTicking   atomic.Bool
+	// customInterval, a time.Duration, replaces tickInterval unless it is 0.
+	customInterval atomic.Int64
 
 	// Only the goroutine of run uses these fields.
 	meter    loadMeter
@@ -98,8 +101,11 @@ func GetTickInterval() time.Duration {
 	if !processLoop.isTicking.Load() {
 		return 0
 	}
-	return tickInterval
+	return cmp.Or(time.Duration(processLoop.customInterval.Load()), tickInterval)
 }
+
+// SetTickInterval replaces the interval of this process, whose default suits a frontend.
+func SetTickInterval(interval time.Duration) { processLoop.customInterval.Store(int64(interval)) }
 
 func (l *loop) run() {
 	for {
@@ -133,7 +139,7 @@ func (l *loop) serveAtOnce() error {
 func (l *loop) serveInTicks() {
 	l.isTicking.Store(true)
 	for l.meter.isBusy {
-		time.Sleep(timeutil.UntilMultiple(time.Duration(time.Now().UnixNano())-tickOffset, tickInterval))
+		time.Sleep(timeutil.UntilMultiple(time.Duration(time.Now().UnixNano())-tickOffset, GetTickInterval()))
 		l.receiveEvents()
 	}
 	l.isTicking.Store(false)

@@ -41,5 +41,11 @@ func ReadDatagrams(conn net.Conn, handle func(datagram []byte)) error {
 // NewListener returns inner.
 func NewListener(inner net.Listener) (net.Listener, error) { return inner, nil }
 
+// Adopt returns original.
+func Adopt(original net.Conn) (net.Conn, error) { return original, nil }
+
+// SetTickInterval has no effect, because there is no loop.
+func SetTickInterval(time.Duration) {}
+
 // GetTickInterval returns 0, because there is no loop.
 func GetTickInterval() time.Duration { return 0 }

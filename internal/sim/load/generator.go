@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testdns"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/internal/workerpool"
@@ -26,6 +27,8 @@ const (
 	minSleep = time.Millisecond
 	// arrivalQuantum is the span of arrivals that start between two waits for a backlog probe.
 	arrivalQuantum = 100 * time.Millisecond
+	// tickInterval separates the reads of all sockets under load. Latency includes the delay, and a longer one saves little CPU time.
+	tickInterval = time.Millisecond
 )
 
 // Generator runs one load test.
@@ -75,6 +78,7 @@ func New(config Config) (_ *Generator, err error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
+	socketloop.SetTickInterval(tickInterval)
 	g := &Generator{config: config, statistics: newStatistics(time.Now(), &config.Workload)}
 	g.accounts = &accountSet{config: &g.config, keys: testkey.NewFactory()}
 	if config.Population != "" {

@@ -22,6 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/connectionlimit"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testdns"
 	"heliotrope.example/mtca/internal/workerpool"
 )
@@ -89,6 +90,9 @@ func startResponder(config *Config, accounts *accountSet) (*responder, error) {
 		return nil, fmt.Errorf("--http01-listen is %q, expected a specific IPv4 address and the port on which the server validates", target.HTTP01Listen)
 	}
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", target.HTTP01Listen.String())
+	if err == nil {
+		listener, err = socketloop.NewListener(listener)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--http01-listen: %w", err)
 	}

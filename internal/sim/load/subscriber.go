@@ -19,6 +19,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/socketloop"
 )
 
 const (
@@ -98,6 +99,9 @@ func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline
 		}
 	}()
 	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
+	if err == nil {
+		plain, err = socketloop.Adopt(plain)
+	}
 	if err != nil {
 		return nil, err
 	}
