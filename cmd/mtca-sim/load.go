@@ -75,6 +75,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err error) {
 	tuneGarbageCollector()
 	hugepages.AdviseHeap()
+	hugepages.CollapseProgram()
 	config := load.Config{Target: c.Target, Workload: c.Workload, ProfileDirectory: c.ProfileNodes, Progress: os.Stderr}
 	if c.History != "" {
 		if config.History, err = history.Create(c.History, fmt.Sprint("clients-", c.Instance)); err != nil {

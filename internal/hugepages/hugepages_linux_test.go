@@ -3,12 +3,14 @@ package hugepages
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"heliotrope.example/mtca/internal/testutil"
@@ -44,6 +46,14 @@ func TestLaterAllocationsAreAdvised(t *testing.T) {
 	defer runtime.KeepAlive(object)
 	if flags := readMappingFlags(uintptr(unsafe.Pointer(&object[len(object)-1]))); !slices.Contains(flags, "hg") {
 		t.Errorf("the object's mapping has the flags %q, expected hg among them", flags)
+	}
+}
+
+func TestProgramMappingsContainTheCode(t *testing.T) {
+	CollapseProgram()
+	address := reflect.ValueOf(CollapseProgram).Pointer()
+	if !slices.ContainsFunc(listProgramMappings(), func(m *procfs.ProcMap) bool { return m.StartAddr <= address && address < m.EndAddr }) {
+		t.Errorf("no mapping contains the function at %#x", address)
 	}
 }
 

@@ -114,6 +114,7 @@ func Serve(ctx context.Context, configPath string) error {
 	ballast := make([]byte, n.config.GCHeadroomMiB<<20)
 	defer runtime.KeepAlive(ballast)
 	hugepages.AdviseHeap()
+	go hugepages.CollapseProgram() // It may read the whole file.
 	return n.run(ctx, hangups)
 }
 
