@@ -10,4 +10,7 @@ deleting the advice would cost about 6% of a frontend's CPU time.
 
 **Cost.** None measured. The fix depends on Go's implementation, which the test checks.
 
-**Test.** `TestAdviceTouchesNoMemoryAfterACollection`. With one attempt instead of ten it missed the bug in 5 of 20 runs.
+**Test.** `TestAdviceAndBallastTouchNoMemoryAfterACollection`. With one attempt instead of ten it missed the bug in 5 of 20 runs.
+
+**The same mistake** was in the collector's ballast, which came from `make`. It showed as two equal frontends whose resident memory differed by exactly `gc_headroom_mib`.
+Both blocks now come from `hugepages.NewBallast`.

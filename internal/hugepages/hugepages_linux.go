@@ -2,7 +2,6 @@ package hugepages
 
 import (
 	"runtime/debug"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,9 +22,7 @@ func AdviseHeap() {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system)                                                               // It fails only for an invalid pointer.
 	size := min(maxAdvisedBytes, uint64(system.Totalram)*uint64(system.Unit)/memoryDivisor) //nolint:unconvert // Totalram has 32 bits on some platforms.
-	// Unlike make, Grow never zeroes its allocation, which would make all of it resident.
-	var buffer strings.Builder
-	buffer.Grow(int(size))
+	buffer := NewBallast(int(size))
 	buffer.WriteByte(0)                                                                          // An empty string has no defined address.
 	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(buffer.String()), size), unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
 	debug.FreeOSMemory()

@@ -25,10 +25,11 @@ func readPeakMiB() int {
 }
 
 // The runtime zeroes all of a new object if any of its pages was used before.
-func TestAdviceTouchesNoMemoryAfterACollection(t *testing.T) {
+func TestAdviceAndBallastTouchNoMemoryAfterACollection(t *testing.T) {
 	for range 10 { // The freed object must be the last in the heap.
 		runtime.KeepAlive(make([]byte, 16<<20))
 		runtime.GC()
+		runtime.KeepAlive(NewBallast(256 << 20))
 		AdviseHeap()
 	}
 	if growthMiB := readPeakMiB() - initialPeakMiB; growthMiB > 128 {

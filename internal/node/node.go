@@ -109,10 +109,7 @@ func Serve(ctx context.Context, configPath string) error {
 	}
 	defer n.watchOwner()()
 
-	// The collector counts this untouched, pointer-free block as live, which adds its size to the heap goal at no
-	// cost in resident memory. Without it a node with a small live heap collects many times per second.
-	ballast := make([]byte, n.config.GCHeadroomMiB<<20)
-	defer runtime.KeepAlive(ballast)
+	defer runtime.KeepAlive(hugepages.NewBallast(n.config.GCHeadroomMiB << 20))
 	hugepages.AdviseHeap()
 	go hugepages.CollapseProgram() // It may read the whole file.
 	return n.run(ctx, hangups)
