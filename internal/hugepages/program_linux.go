@@ -9,7 +9,8 @@ import (
 )
 
 // CollapseProgram asks the kernel to map the program's code and constants with huge pages, which all its processes
-// share through the page cache. That saves a frontend about 3% (journal/frontend-roofline.md). It has no effect on a kernel or file system without that feature.
+// share through the page cache. That saves a frontend about 3% (journal/frontend-roofline.md).
+// It has no effect on a kernel or file system without that feature.
 func CollapseProgram() {
 	for _, mapping := range listProgramMappings() {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_COLLAPSE)
