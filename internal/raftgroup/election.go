@@ -19,7 +19,9 @@ const (
 	preVoteTicks = 2
 	// An unfit replica campaigns unfitTicks later, and so only if no fitter one can win.
 	unfitTicks = 10
-	// A leader steps down when a period of checkQuorumTicks passes without a quorum's answers.
+	// A leader steps down after resignTicks without a quorum's messages. Raft alone notices that only when a whole period of
+	// checkQuorumTicks has passed, which can take twice as long.
+	resignTicks      = 10
 	checkQuorumTicks = 8
 	// A leader applies only its own durable entries, so it hands over when its disk stalls and a follower's does not.
 	stalledWriteTimeout = 1500 * time.Millisecond
@@ -89,6 +91,10 @@ func (s *session) resetElectionTimer(tickCount int) {
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
+		if s.tickQuorumSilence() {
+			s.resign()
+			return
+		}
 		s.tickArchiver()
 		if age := s.getWriteAge(); age > stalledWriteTimeout {
 			s.transferToBestFollower(func(peer *peerLink) bool { return age > 2*peer.fitness.Latency })
@@ -109,6 +115,25 @@ func (s *session) tickElection() {
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
 	if s.election.silentTicks >= timeoutTicks && !s.hasReleasedBacklog() {
 		s.campaign()
+	}
+}
+
+// tickQuorumSilence counts a tick of a leader, and reports whether no quorum has sent a message within resignTicks.
+func (s *session) tickQuorumSilence() (isQuorumSilent bool) {
+	activeCount := 1
+	for _, id := range s.listVotingPeers() {
+		s.peers[id].silentTicks++
+		if s.peers[id].silentTicks <= resignTicks {
+			activeCount++
+		}
+	}
+	return !s.isMajority(activeCount)
+}
+
+// resign ticks until Raft has checked the quorum, because it has no other way to step down within a term.
+func (s *session) resign() {
+	for i := 0; i < 2*checkQuorumTicks && s.node.BasicStatus().RaftState == raft.StateLeader; i++ {
+		s.node.Tick()
 	}
 }
 
@@ -138,6 +163,7 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 	case raftpb.MsgPreVote:
 		if m.GetFrom() == s.leaderID && m.GetTerm() > s.hardState.Term {
 			s.logIgnored(s.node.ForgetLeader()) // The leader has stepped down.
+			s.resetElectionTimer(preVoteTicks)
 		}
 		if s.winsTieAgainst(m) {
 			return

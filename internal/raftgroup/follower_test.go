@@ -193,3 +193,21 @@ func TestTransferAvoidsTheFollowerWithAnApplyBacklog(t *testing.T) {
 		g.waitUntil(50*time.Millisecond, "the other follower leads", func() bool { return followers[1-slowIndex].list.leader })
 	}
 }
+
+// The followers still receive its heartbeats, so none campaigns before it has stepped down.
+func TestLeaderThatReceivesNothingIsReplacedPromptly(t *testing.T) {
+	for phaseTicks := range checkQuorumTicks {
+		g := newTestGroup(t, 3)
+		g.startAll()
+		g.commit(1)
+		g.Run(time.Duration(phaseTicks) * tickInterval)
+		leader, followers := g.splitRoles()
+		for _, follower := range followers {
+			g.Block(follower.Name, leader.Name)
+		}
+		g.waitUntil(19*tickInterval, "a follower leads", func() bool {
+			next := g.findLeader()
+			return next != nil && next != leader
+		})
+	}
+}

@@ -17,6 +17,7 @@ import (
 type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
+	silentTicks            int // of this replica as the leader, since lastHeardTime
 	// applied, ready, preferred, fitness and targetCount are those of its last envelope.
 	applied          uint64
 	ready, preferred bool
@@ -102,6 +103,7 @@ func (s *session) receive(received *envelope) {
 		return // Restart rule, step 1.
 	}
 	peer := s.peers[received.Address.From]
+	peer.silentTicks = 0
 	peer.lastHeardTime, peer.applied = s.config.Loop.Monotonic(), received.Applied
 	if status := received.Status; status != nil {
 		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Fitness, status.TargetCount
