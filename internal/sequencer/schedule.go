@@ -7,19 +7,19 @@ const (
 	maxIntervalFactor = 10
 	// entriesPerRound is the number of entries that pay for one round. It trades latency for CPU time (journal/pipelined-rounds.md).
 	entriesPerRound = 400
-	// maxRoundCredit is the number of rounds that may follow each other at the shortest interval after an idle period.
-	maxRoundCredit = 120
+	// maxEntryCredit is the number of entries that get the shortest slots after an idle period.
+	maxEntryCredit = 120
 	// toleranceDivisor divides Limits.RoundInterval into the time by which a run may miss its slot, in either direction.
 	toleranceDivisor = 3
 )
 
 // roundBudget chooses the length of each slot. A round has a fixed cost, in CPU time and in its batch record, so a
-// sustained load gets one round for each longest slot, and one more for every entriesPerRound entries. Rounds that a lower
-// load leaves unused accumulate as credit, which pays for rounds at the shortest interval. So occasional orders are
-// certified at once, a low sustained load gets long rounds, and a storm gets short ones.
+// sustained load gets one round for each longest slot, and one more for every entriesPerRound entries. While entries are
+// rarer than the longest slots, the unused rounds accumulate as credit, and each lets one entry have the shortest slot. So
+// occasional orders are certified at once, a low sustained load gets long rounds, and a storm gets short ones.
 type roundBudget struct {
 	minInterval time.Duration
-	credit      float64 // in rounds, up to maxRoundCredit
+	credit      float64 // in entries, up to maxEntryCredit
 	entryRate   float64 // per second; a moving average over about one longest slot
 	slotTime    time.Duration
 	entryCount  uint64 // since slotTime
@@ -29,12 +29,12 @@ type roundBudget struct {
 func (b *roundBudget) startSlot(now time.Duration) time.Duration {
 	maxSeconds, elapsedSeconds := (maxIntervalFactor * b.minInterval).Seconds(), (now - b.slotTime).Seconds()
 	b.entryRate = (b.entryRate*maxSeconds + float64(b.entryCount)) / (maxSeconds + elapsedSeconds)
+	b.credit = max(min(b.credit+elapsedSeconds/maxSeconds, maxEntryCredit)-float64(b.entryCount), 0)
 	b.slotTime, b.entryCount = now, 0
-	roundRate := 1/maxSeconds + b.entryRate/entriesPerRound
-	b.credit = max(min(b.credit+elapsedSeconds*roundRate, maxRoundCredit)-1, 0)
 	if b.credit >= 1 {
 		return b.minInterval
 	}
+	roundRate := 1/maxSeconds + b.entryRate/entriesPerRound
 	return max(time.Duration(float64(time.Second)/roundRate), b.minInterval)
 }
 
@@ -71,7 +71,7 @@ type scheduledRun struct {
 func newRunScheduler(l *leadership) *runScheduler {
 	return &runScheduler{
 		leadership: l, dueTimes: make(map[uint16]time.Duration), nextSlotTime: l.startTime, cancelTimer: func() {},
-		budget: roundBudget{minInterval: l.config.Limits.RoundInterval, credit: maxRoundCredit, slotTime: l.startTime},
+		budget: roundBudget{minInterval: l.config.Limits.RoundInterval, credit: maxEntryCredit, slotTime: l.startTime},
 	}
 }
 

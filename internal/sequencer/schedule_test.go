@@ -34,8 +34,8 @@ func TestIdlePeriodPermitsABoundedBurstOfRounds(t *testing.T) {
 	if roundCount := runRounds(&budget, &now, 20, 5*time.Second); roundCount != 100 {
 		t.Errorf("the first 5s have %d rounds, expected 100", roundCount)
 	}
-	if roundCount := runRounds(&budget, &now, 20, 95*time.Second); roundCount > maxRoundCredit-100+210 {
-		t.Errorf("the next 95s have %d rounds, expected at most %d", roundCount, maxRoundCredit-100+210)
+	if roundCount := runRounds(&budget, &now, 20, 95*time.Second); roundCount > maxEntryCredit-100+210 {
+		t.Errorf("the next 95s have %d rounds, expected at most %d", roundCount, maxEntryCredit-100+210)
 	}
 }
 
@@ -49,5 +49,13 @@ func TestSlotsAreEvenUnderAConstantLoad(t *testing.T) {
 		if interval := now - startTime; (interval - 250*time.Millisecond).Abs() > 10*time.Millisecond {
 			t.Fatalf("the slot at %v lasts %v, expected 250ms", startTime, interval)
 		}
+	}
+}
+
+func TestStormGetsNoBurstOfRounds(t *testing.T) {
+	budget, now := roundBudget{minInterval: 50 * time.Millisecond}, 24*time.Hour
+	budget.startSlot(now)
+	if roundCount := runRounds(&budget, &now, 10*entriesPerRound, 10*time.Second); roundCount > 125 {
+		t.Errorf("the first 10s have %d rounds, expected at most 125", roundCount)
 	}
 }

@@ -172,13 +172,13 @@ func TestRunsOfAllShardsShareOneRaftEntry(t *testing.T) {
 	for i := range 4 {
 		s.startPunctualShard(uint16(i+1), time.Duration(i)*3*time.Millisecond)
 	}
-	s.run(time.Second)
+	s.run(3 * time.Second)
 	replica := s.sequencers.findLeader().replica
 	initialIndex, initialSealCount := replica.Status().Applied, len(s.audit.seals)
-	s.run(40 * testRoundInterval)
+	s.run(10 * time.Second)
 	entryCount, sealCount := int(replica.Status().Applied-initialIndex), len(s.audit.seals)-initialSealCount
-	// A round has its runs, its seal and its batch record. Landmarks add an entry.
-	if s.violation != nil || sealCount < 35 || entryCount > 3*sealCount+5 {
-		t.Errorf("%d rounds took %d Raft entries, expected at most 3 for each of 40; violation: %v", sealCount, entryCount, s.violation)
+	// A round has its runs, its seal and its batch record. Every 2 s a landmark and a revocation list add an entry each.
+	if s.violation != nil || sealCount < 30 || entryCount > 3*sealCount+12 {
+		t.Errorf("%d rounds took %d Raft entries, expected at most 3 for each of 30 or more; violation: %v", sealCount, entryCount, s.violation)
 	}
 }
