@@ -40,9 +40,12 @@ type rollbackAuditor struct {
 	isStopping bool
 
 	readerMachine *simenv.Machine
-	head          sequencerapi.Head
-	batches       []sequencerapi.BatchRecord
-	events        []sequencerapi.Event
+	// awaitsRepublication is true for a closed log whose record of abandoned entries the sequencer has lost. A reader keeps
+	// serving its own, and the sequencer must commit it again from the mirrors' cosignatures.
+	awaitsRepublication [mtc.DefaultMaxLogNumber + 1]bool
+	head                sequencerapi.Head
+	batches             []sequencerapi.BatchRecord
+	events              []sequencerapi.Event
 }
 
 func startRollbackAuditor(c *cluster, selected shape) *rollbackAuditor {
@@ -241,7 +244,10 @@ func (a *rollbackAuditor) copyLog(leader rpc.Caller, head *sequencerapi.Head, lo
 		a.head.Logs = append(a.head.Logs, sequencerapi.LogHead{Root: mtc.HashEmpty()})
 	}
 	stored, received := a.head.Logs[logNumber-1], head.Logs[logNumber-1]
-	if received.Size < stored.Size && !a.hasAcceptedLoss() {
+	a.awaitsRepublication[logNumber] = received.Size < stored.Size && slices.ContainsFunc(a.batches, func(record sequencerapi.BatchRecord) bool {
+		return record.IsAbandoned && record.LogNumber == logNumber && record.Start == received.Size && record.End == stored.Size
+	})
+	if received.Size < stored.Size && !a.hasAcceptedLoss() && !a.awaitsRepublication[logNumber] {
 		a.report("I7", "the published size of log %d fell from %d to %d", logNumber, stored.Size, received.Size)
 	}
 	if received.Size <= stored.Size {
@@ -283,7 +289,8 @@ func (a *rollbackAuditor) isIdle() bool {
 		return false
 	}
 	status := leader.sequencer.Status()
-	return status.Ready && len(a.head.Logs) == int(status.LogNumber) && a.head.Logs[status.LogNumber-1].Size == status.Size &&
+	isRepublished := a.hasAcceptedLoss() || !slices.Contains(a.awaitsRepublication[:], true)
+	return status.Ready && isRepublished && len(a.head.Logs) == int(status.LogNumber) && a.head.Logs[status.LogNumber-1].Size == status.Size &&
 		!slices.ContainsFunc(a.mirrors, func(n *node) bool { return n.mirror.Status().Logs[status.LogNumber-1].CosignedSize != status.Size })
 }
 
