@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -19,7 +21,7 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
-	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, state.CommandClaimKey),
+	registerHandler(s, mux, shardapi.ClaimKey, s.proposeClaim,
 		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
@@ -44,6 +46,45 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 		}
 		s.propose(kind, request, done)
 	}
+}
+
+// claimGroup is the requests for one key that a leader has in progress.
+type claimGroup struct {
+	requestCount int
+	// hasOverlap means that there have been two at once.
+	hasOverlap bool
+}
+
+// proposeClaim checks request off the loop. The result still holds when the command is applied if the same leader proposes it,
+// and has had no other request for that key meanwhile. The ID of a new account is random, so only requests for its key have it.
+func (s *Shard) proposeClaim(request *shardapi.ClaimRequest, done func(error)) {
+	l, propose := s.leader, synchronizeAccountWrite[*shardapi.ClaimRequest](s, state.CommandClaimKey)
+	if request.IsChecked = false; l == nil || s.checkHistory() != nil { // Lost accounts may yet be restored.
+		propose(request, done)
+		return
+	}
+	group := cmp.Or(l.claimGroups[request.Thumbprint], new(claimGroup))
+	l.claimGroups[request.Thumbprint] = group
+	group.requestCount++
+	group.hasOverlap = group.hasOverlap || group.requestCount > 1
+	finish := func(err error) {
+		if group.requestCount--; group.requestCount == 0 {
+			delete(l.claimGroups, request.Thumbprint)
+		}
+		done(err)
+	}
+	succeeds := false
+	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
+		succeeds, err = state.CheckClaim(reader, request)
+		return err
+	}, func(err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		request.IsChecked = succeeds && !group.hasOverlap && !l.stopped
+		propose(request, finish)
+	})
 }
 
 func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {

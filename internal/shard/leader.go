@@ -46,6 +46,7 @@ type leader struct {
 
 	// proposedStarts holds the starts of validations that are proposed and not yet applied.
 	proposedStarts map[shardapi.AuthorizationID]shardapi.Validation
+	claimGroups    map[shardapi.Thumbprint]*claimGroup
 
 	waiters         []waiter
 	checkingWaiters bool // a call of releaseWaiters is scheduled
@@ -67,6 +68,7 @@ type waiter struct {
 
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.GetTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
+	l.claimGroups = make(map[shardapi.Thumbprint]*claimGroup)
 	l.submitter = submitter{leader: l, maxByteCount: maxRunBytes}
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.compareEarlierRecords)

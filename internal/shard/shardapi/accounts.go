@@ -79,6 +79,8 @@ type ClaimRequest struct {
 	Claim      KeyClaim
 	NewAccount *Account
 	Unused     uint64 // Stored Raft logs have a hash of the key here.
+	// IsChecked is set by a leader that knows the claim to succeed, so that no replica reads the disk to apply it.
+	IsChecked bool
 }
 
 // The account calls. All are linearizable and idempotent.

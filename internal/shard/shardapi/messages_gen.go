@@ -659,8 +659,8 @@ func (z Backlog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, (z.Thumbprint)[:])
 	// array header, size 2
 	o = append(o, 0x92)
@@ -680,6 +680,7 @@ func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Unused)
+	o = msgp.AppendBool(o, z.IsChecked)
 	return
 }
 
@@ -795,6 +796,14 @@ func (z *ClaimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsChecked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsChecked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -815,7 +824,7 @@ func (z *ClaimRequest) Msgsize() (s int) {
 	} else {
 		s += z.NewAccount.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

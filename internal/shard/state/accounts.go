@@ -20,15 +20,23 @@ func GetKeyClaim(reader writebuffer.Reader, thumbprint shardapi.Thumbprint) (*sh
 	return claim, err
 }
 
-func (s *State) claimKey(batch *writebuffer.Buffer, _ time.Time, request *shardapi.ClaimRequest) error {
-	current, err := GetKeyClaim(batch, request.Thumbprint)
-	if err != nil || *current != request.Previous {
-		return err
+// CheckClaim reports whether request would succeed.
+func CheckClaim(reader writebuffer.Reader, request *shardapi.ClaimRequest) (bool, error) {
+	current, err := GetKeyClaim(reader, request.Thumbprint)
+	if err != nil || *current != request.Previous || request.NewAccount == nil {
+		return err == nil && *current == request.Previous, err
 	}
-	if account := request.NewAccount; account != nil {
-		if existing, err := GetAccount(batch, account.ID); err != nil || existing != nil {
+	existing, err := GetAccount(reader, request.NewAccount.ID)
+	return err == nil && existing == nil, err
+}
+
+func (s *State) claimKey(batch *writebuffer.Buffer, _ time.Time, request *shardapi.ClaimRequest) error {
+	if !request.IsChecked {
+		if succeeds, err := CheckClaim(batch, request); !succeeds {
 			return err
 		}
+	}
+	if account := request.NewAccount; account != nil {
 		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
 			return err
 		}
