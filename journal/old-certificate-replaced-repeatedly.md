@@ -6,4 +6,4 @@
 
 **Fix.** A copy of the mark lasts as long as the issuance record. It costs one more key per replacement. As before, a replacement counts only while its own order is kept.
 
-**Test.** `TestReplacementClaimLastsAsLongAsTheIssuanceRecord`.
+**Test.** `TestReplacementClaimLastsAsLongAsItsOrder`, since the mark [moved to an index](shard-store.md) in which it lasts as long as that order.

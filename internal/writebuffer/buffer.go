@@ -1,6 +1,6 @@
 // Package writebuffer takes the role of the memtable of a Pebble database whose keys mostly ascend. A write
 // is an append and a hash insertion, and a flush ingests sorted files, most of which overlap no others
-// and so are never compacted (journal/shard-storage.md).
+// and so are never compacted (journal/shard-store.md).
 //
 // A key is shorter than 64 KiB. Its first byte, which is below 0xff, selects its table. Nothing is durable before a flush,
 // so the caller needs a log.
