@@ -7,13 +7,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // applyAndComplete applies an entry that is released and durable in the log, and answers the requests that waited for it.
 func (s *session) applyAndComplete(entry *raftpb.Entry) (ok bool) {
 	results, err := s.applyEntry(entry)
 	if err != nil {
-		s.fail(fmt.Errorf("applying entry %v: %w", getPosition(entry), err))
+		s.fail(fmt.Errorf("applying entry %v: %w", wal.GetPosition(entry), err))
 		return false
 	}
 	s.adoptMembership(s.applied.Membership)
@@ -22,14 +25,14 @@ func (s *session) applyAndComplete(entry *raftpb.Entry) (ok bool) {
 }
 
 func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
-	kind, payload, err := parseEntry(entry.GetData())
+	kind, payload, err := wal.ParseEntry(entry.GetData())
 	if err != nil {
 		return nil, err
 	}
 	applied := s.applied
-	applied.Position, applied.Lineage = getPosition(entry), extendLineage(applied.Lineage, applied.Position, entry.GetTerm())
-	header, _ := splitEntry(entry.GetData())
-	applied.Checksum = header.chainChecksum(applied.Checksum)
+	applied.Position, applied.Lineage = wal.GetPosition(entry), extendLineage(applied.Lineage, applied.Position, entry.GetTerm())
+	header, _ := wal.SplitEntry(entry.GetData())
+	applied.Checksum = header.ChainChecksum(applied.Checksum)
 	startsHistory := entry.GetTerm() >= s.applied.Position.Term+historyTermGap
 	if startsHistory && !applied.Archive.IsActive {
 		applied.Archive.UnconfirmedHistory = entry.GetTerm()
@@ -37,14 +40,14 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	applied.Archive.LogBytes += uint64(len(entry.GetData()) + archiveEntryOverheadBytes)
 	err = s.state.update(&applied, func(batch *pebble.Batch) (err error) {
 		switch kind {
-		case entryEmpty:
-		case entryCommands:
+		case wal.EntryEmpty:
+		case wal.EntryCommands:
 			results, err = s.applyCommands(batch, payload)
-		case entryOverride:
+		case wal.EntryOverride:
 			err = s.applyOverride(batch, payload, &applied)
-		case entryMembership:
+		case wal.EntryMembership:
 			applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
-		case entrySuspend, entryResume, entryGeneration:
+		case wal.EntrySuspend, wal.EntryResume, wal.EntryGeneration:
 			err = applied.applyArchiveMark(entry)
 		default:
 			err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
@@ -65,7 +68,7 @@ func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []
 	commandCount := 0
 	for ; len(payload) > 0; commandCount++ {
 		var command []byte
-		if command, payload, err = cutCommand(payload); err != nil {
+		if command, payload, err = wal.CutCommand(payload); err != nil {
 			return nil, err
 		}
 		result, err := s.config.StateMachine.Apply(batch, command)
@@ -73,7 +76,7 @@ func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []
 			return nil, err
 		}
 		if s.detached {
-			return nil, errNotOpen // Apply called Halt.
+			return nil, storage.ErrNotOpen // Apply called Halt.
 		}
 		if s.leaderTerm != 0 {
 			results = append(results, result)
@@ -84,12 +87,12 @@ func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []
 }
 
 func (r *appliedRecord) applyArchiveMark(entry *raftpb.Entry) error {
-	mark, isMark := parseArchiveMark(entry.GetIndex(), entry.GetData())
+	mark, isMark := wal.ParseArchiveMark(entry.GetIndex(), entry.GetData())
 	if !isMark {
-		return fmt.Errorf("the payload of an entry of kind %d is malformed", mark.kind)
+		return fmt.Errorf("the payload of an entry of kind %d is malformed", mark.Kind)
 	}
 	r.Archive.applyMark(mark)
-	if mark.kind == entryGeneration {
+	if mark.Kind == wal.EntryGeneration {
 		r.Archive.LogBytes = 0
 		if len(r.Lineage) > 0 {
 			r.Archive.UnconfirmedHistory = r.Lineage[len(r.Lineage)-1].Term

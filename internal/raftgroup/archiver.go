@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -108,7 +109,7 @@ func (r *Replica) IsHistoryConfirmed(checkedID uint64) bool {
 
 // startArchiver runs when the replica becomes the leader. Its log is durable then; see campaign.
 func (s *session) startArchiver() {
-	last := s.log.getLast().Index
+	last := s.log.GetLast().Index
 	a := &archiver{firstIndex: last + 1}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.record, _ = s.projectArchiveRecord(last)
@@ -141,7 +142,7 @@ func (s *session) advanceArchiver() {
 		s.proposeOverride()
 	}
 	hasFailed := health.failedTicks >= suspensionTicks && a.phase != phaseConfirming && a.objection == ""
-	if a.record.IsActive && (hasFailed || s.config.Archive == nil) && s.proposeMark(entrySuspend, generationStart{}) {
+	if a.record.IsActive && (hasFailed || s.config.Archive == nil) && s.proposeMark(wal.EntrySuspend, wal.GenerationStart{}) {
 		s.config.Logger.Warn("continuing without the archive", "error", health.lastError)
 	}
 	if commitIndex := s.getCommitIndex(); s.config.Archive != nil && !a.isCalling && a.waitTicks <= 0 && commitIndex >= a.requiredIndex {
@@ -233,7 +234,7 @@ func (s *session) locateHead() {
 	}, func() {
 		s.archiveHealth.isReachable = true
 		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
-		if s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{}) {
+		if s.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{}) {
 			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.last.Index
 		} else {
 			a.waitTicks = archiveRetryTicks
@@ -294,16 +295,16 @@ func (s *session) startGeneration(cause string, keepsPrevious bool) {
 // proposeGeneration bases the number on the term, which exceeds those of lost histories, even if the archive is unreachable.
 func (s *session) proposeGeneration(keepsPrevious bool) (accepted bool) {
 	generation := max(s.leaderTerm, s.archiver.record.Generation+1, s.archiveHealth.highestGeneration+1)
-	return s.proposeMark(entryGeneration, generationStart{Generation: generation, KeepsPrevious: keepsPrevious})
+	return s.proposeMark(wal.EntryGeneration, wal.GenerationStart{Generation: generation, KeepsPrevious: keepsPrevious})
 }
 
-func (s *session) proposeMark(kind entryKind, start generationStart) (accepted bool) {
-	data := startEntry(nil, kind)
-	if kind == entryGeneration {
+func (s *session) proposeMark(kind wal.EntryKind, start wal.GenerationStart) (accepted bool) {
+	data := wal.StartEntry(nil, kind)
+	if kind == wal.EntryGeneration {
 		data = append(data, rpc.Encode(&start)...)
 	}
 	if accepted = s.proposeEntry(data, &pendingEntry{}); accepted {
-		s.archiver.record.applyMark(archiveMark{kind: kind, start: start})
+		s.archiver.record.applyMark(wal.ArchiveMark{Kind: kind, Start: start})
 	}
 	return accepted
 }
@@ -314,7 +315,7 @@ func (s *session) proposeMark(kind entryKind, start generationStart) (accepted b
 // examineHead finds them in the log.
 func (s *session) appendToArchive(commitIndex uint64) {
 	a := s.archiver
-	previous, isKnown := s.log.getEntryID(a.nextIndex - 1)
+	previous, isKnown := s.log.GetEntryID(a.nextIndex - 1)
 	if !isKnown {
 		s.recordArchiveError(fmt.Errorf("the log has been compacted beyond index %d", a.nextIndex))
 		return
@@ -324,7 +325,7 @@ func (s *session) appendToArchive(commitIndex uint64) {
 		s.fail(err)
 		return
 	}
-	last, _ := s.log.getEntryID(previous.Index + uint64(len(entries)))
+	last, _ := s.log.GetEntryID(previous.Index + uint64(len(entries)))
 	record, _ := s.projectArchiveRecord(last.Index)
 	batch := walarchive.Batch{Previous: previous, Last: last, IsSuspended: !record.IsActive}
 	if a.generation == a.head.Generation {
@@ -354,7 +355,7 @@ func (s *session) confirmHead() {
 	s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
 	a.confirmedCall = a.callCount
 	if !a.record.IsActive && a.callTicks < resumptionTicks && a.snapshots.isCurrent(a.record.Generation) &&
-		s.proposeMark(entryResume, generationStart{}) {
+		s.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
 		s.archiveHealth.lastCause = s.archiveHealth.cause
 		s.archiveHealth.cause = ""

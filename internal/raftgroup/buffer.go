@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
@@ -88,7 +89,7 @@ func (s *session) flushFullBuffer() error {
 	case size >= flush.threshold && !flush.isRunning:
 		flush.isRunning = true
 		s.runWork(func() error {
-			if err := state.flush(); !errors.Is(err, errNotOpen) { // A snapshot may have replaced the state.
+			if err := state.flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
 				return err
 			}
 			return nil

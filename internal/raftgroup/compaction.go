@@ -5,6 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 const (
@@ -19,12 +22,12 @@ const (
 // is catching up, and covered by the flushed state.
 func (s *session) compactLog() {
 	first := s.selectFirstSegment()
-	replayStart := s.log.segments[max(len(s.log.segments)-maxUnflushedSegments, 0)].previous.Index
-	flushIndex := first.previous.Index
+	replayStart := s.log.Segments[max(len(s.log.Segments)-maxUnflushedSegments, 0)].Previous.Index
+	flushIndex := first.Previous.Index
 	if replayStart <= s.applied.Position.Index {
 		flushIndex = max(flushIndex, replayStart)
 	}
-	if s.compacting || first == s.log.segments[0] && flushIndex <= max(s.flushedIndex, s.log.base.Index) {
+	if s.compacting || first == s.log.Segments[0] && flushIndex <= max(s.flushedIndex, s.log.Base.Index) {
 		return
 	}
 	s.compacting = true
@@ -34,27 +37,27 @@ func (s *session) compactLog() {
 		if err == nil && flushed.Position.Index < flushIndex {
 			err = state.flush()
 		}
-		if errors.Is(err, errNotOpen) {
+		if errors.Is(err, storage.ErrNotOpen) {
 			return nil // A newer snapshot has replaced the state.
 		}
 		return err
 	}, func() {
 		s.flushedIndex = flushIndex
-		dropped := s.log.dropSegments(first)
-		s.runWork(func() error { return s.disk.writer.removeSegments(dropped) }, func() { s.compacting = false })
+		dropped := s.log.DropSegments(first)
+		s.runWork(func() error { return s.disk.writer.RemoveSegments(dropped) }, func() { s.compacting = false })
 	})
 }
 
-func (s *session) selectFirstSegment() *segment {
-	segments, limit := s.log.segments, s.config.Limits.RetainedLogBytes
+func (s *session) selectFirstSegment() *wal.Segment {
+	segments, limit := s.log.Segments, s.config.Limits.RetainedLogBytes
 	var logBytes int64
 	for _, segment := range segments {
-		logBytes += segment.size
+		logBytes += segment.Size
 	}
 	s.replica.metrics.logBytes.Set(float64(logBytes))
 	for len(segments) > 1 {
-		logBytes -= segments[0].size
-		lastIndex := segments[1].previous.Index
+		logBytes -= segments[0].Size
+		lastIndex := segments[1].Previous.Index
 		if logBytes < limit || lastIndex > s.applied.Position.Index ||
 			logBytes < maxRetentionFactor*limit && s.isNeededByPeer(lastIndex) {
 			break

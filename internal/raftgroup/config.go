@@ -12,6 +12,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,10 +88,10 @@ type HistoryChecker interface {
 var (
 	// ErrCorrupt marks damaged local data. The replica discards its disk and rejoins, once the
 	// other replicas have proven that they can commit without it.
-	ErrCorrupt = errors.New("local data is corrupt")
+	ErrCorrupt = storage.ErrCorrupt
 	// ErrStorage marks a failed disk operation. The replica reopens its disk until that succeeds.
 	// An error that wraps a system call error belongs to this class too.
-	ErrStorage = errors.New("storage failure")
+	ErrStorage = storage.ErrStorage
 	// ErrExternalBehind, from Load at start, says that the external state lacks data that the state
 	// database refers to. The replica calls FetchExternal with sourceID 0 and then Load again.
 	ErrExternalBehind = errors.New("external state is behind the state database")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // OverrideAdvice ends each Status.Reason of a group that waits for an operator because it has lost data.
@@ -26,7 +28,7 @@ type roundSummary struct {
 	// hasEntries means that a replica has held an entry, so the group is not new.
 	hasEntries bool
 	// highestKept is highest.Last if no override gives up a log.
-	highestKept position
+	highestKept wal.Position
 	// isLossNew means that the loss is one from after the known overrides.
 	isLossNew bool
 	// generation and releasedIndex are the highest of the replicas that are not superseded.
@@ -42,7 +44,7 @@ func (s *session) summarizeRound() (summary roundSummary) {
 	}
 	ids, highest := slices.Sorted(maps.Keys(reports)), &summary.highest
 	// The most recent log has all committed entries of its history, even if it has not applied the start of that history.
-	newest := reports[slices.MaxFunc(ids, func(a, b uint64) int { return reports[a].Last.compare(reports[b].Last) })]
+	newest := reports[slices.MaxFunc(ids, func(a, b uint64) int { return reports[a].Last.Compare(reports[b].Last) })]
 	var holders []*report
 	summary.hasEntries = s.archiveHealth.highestGeneration != 0
 	for _, id := range ids {
@@ -76,16 +78,16 @@ func (s *session) summarizeRound() (summary roundSummary) {
 		}
 	}
 	for _, holder := range holders {
-		if holder.Last.compare(summary.highestKept) > 0 {
+		if holder.Last.Compare(summary.highestKept) > 0 {
 			summary.highestKept = holder.Last
 		}
 		// An override also gives up a log whose replica is halted.
-		if holder.Last.compare(highest.Last) > 0 && (!holder.LogOnly || !s.isLossAccepted(&summary)) {
+		if holder.Last.Compare(highest.Last) > 0 && (!holder.LogOnly || !s.isLossAccepted(&summary)) {
 			highest.Last = holder.Last
 		}
 	}
 	// An override has accepted only what was missing when it gave this replica its floor.
-	if rule := &s.restart; rule.hasFloor && highest.Last.compare(rule.floor) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
+	if rule := &s.restart; rule.hasFloor && highest.Last.Compare(rule.floor) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
 		s.findLatestOverride(highest) <= rule.floorOverride {
 		summary.isLossNew, highest.Last = true, summary.highestKept
 	}

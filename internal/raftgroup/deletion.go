@@ -10,14 +10,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // errFilesDeleted makes the replica open its disk again, which then is an old, empty or corrupt one.
-var errFilesDeleted = fmt.Errorf("%w: files in use were deleted", ErrStorage)
+var errFilesDeleted = fmt.Errorf("%w: files in use were deleted", storage.ErrStorage)
 
 // checkWrittenFiles must precede each acknowledgment, because writes to a deleted file succeed.
 func (d *disk) checkWrittenFiles() error {
-	for _, name := range []string{d.selectedState.path, d.writer.getSegmentPath(d.writer.active.number)} {
+	for _, name := range []string{d.selectedState.path, d.writer.GetActivePath()} {
 		if durablefile.IsMissing(d.config.FS, name) {
 			return fmt.Errorf("%w: %s", errFilesDeleted, name)
 		}
@@ -63,23 +65,23 @@ func (d *disk) findDeletedFile(state *stateStore) string {
 
 // scrubFileNames looks for deleted files that a write does not miss.
 func (s *session) scrubFileNames() {
-	state, segments := s.state, slices.Clone(s.log.segments)
+	state, segments := s.state, slices.Clone(s.log.Segments)
 	var deletedName string
 	s.runWork(func() error {
-		_ = state.guard.run(func() error { // It fails if a snapshot has replaced the state.
+		_ = state.guard.Run(func() error { // It fails if a snapshot has replaced the state.
 			if name := s.disk.findDeletedFile(state); name != "" {
 				deletedName = s.disk.findDeletedFile(state)
 			}
 			return nil
 		})
-		segments = slices.DeleteFunc(segments, func(listed *segment) bool {
-			return !durablefile.IsMissing(s.config.FS, s.disk.writer.getSegmentPath(listed.number))
+		segments = slices.DeleteFunc(segments, func(listed *wal.Segment) bool {
+			return !durablefile.IsMissing(s.config.FS, s.disk.writer.GetSegmentPath(listed.Number))
 		})
 		return nil
 	}, func() {
 		for _, missing := range segments {
-			if slices.Contains(s.log.segments, missing) { // The others were compacted meanwhile.
-				deletedName = s.disk.writer.getSegmentPath(missing.number)
+			if slices.Contains(s.log.Segments, missing) { // The others were compacted meanwhile.
+				deletedName = s.disk.writer.GetSegmentPath(missing.Number)
 			}
 		}
 		if deletedName != "" && s.state == state {

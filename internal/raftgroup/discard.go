@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -81,7 +82,7 @@ func (r *Replica) discardLocally(lastIndex uint64, done func(error)) {
 	s := r.session
 	switch {
 	case r.stopped || r.discardDone != nil:
-		done(errNotOpen)
+		done(storage.ErrNotOpen)
 	case r.releasing != nil || s != nil && !s.opened && !s.isLogOnly:
 		r.config.Loop.After(tickInterval, func() { r.discardLocally(lastIndex, done) })
 	case s != nil && s.applied.Position.Index > lastIndex:
@@ -124,8 +125,8 @@ func (s *session) discardEntries(next func()) {
 	default:
 		// An entry record replaces all later ones. Without one to repeat, a new segment starts at the base.
 		var request writeRequest
-		if lastIndex == s.log.base.Index {
-			request.reset = new(s.log.base)
+		if lastIndex == s.log.Base.Index {
+			request.reset = new(s.log.Base)
 		} else if entries, err := s.log.Entries(lastIndex, lastIndex+1, 0); err != nil {
 			s.fail(err)
 			return
@@ -133,7 +134,7 @@ func (s *session) discardEntries(next func()) {
 			request.entries = entries
 		}
 		request.done = func() {
-			s.last = s.log.getLast()
+			s.last = s.log.GetLast()
 			s.loadLineage()
 			finish(nil)
 		}

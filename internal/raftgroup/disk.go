@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 const (
@@ -28,7 +30,7 @@ type disk struct {
 	config *Config
 	fence  *fence
 	marker *atomicfs.Marker
-	writer *logWriter
+	writer *wal.Writer
 	// damagedStatePath is set by openLogOnly.
 	damagedStatePath string
 	// selectedState is the database that marker names.
@@ -42,8 +44,8 @@ type disk struct {
 type diskContents struct {
 	state     *stateStore
 	applied   appliedRecord
-	log       *logStore
-	hardState hardState
+	log       *wal.Log
+	hardState wal.HardState
 }
 
 func (d *disk) open() (*diskContents, error) {
@@ -75,17 +77,17 @@ func (d *disk) open() (*diskContents, error) {
 	if err := d.removeObsoleteFiles(); err != nil {
 		return nil, err
 	}
-	contents := &diskContents{state, applied, log, d.writer.hardState}
-	contents.hardState.Term = max(contents.hardState.Term, log.getLast().Term)
+	contents := &diskContents{state, applied, log, d.writer.HardState}
+	contents.hardState.Term = max(contents.hardState.Term, log.GetLast().Term)
 	return contents, nil
 }
 
 // openLogOnly leaves the current state database closed.
-func (d *disk) openLogOnly() (*logStore, error) {
+func (d *disk) openLogOnly() (*wal.Log, error) {
 	if _, err := d.openDirectory(); err != nil {
 		return nil, err
 	}
-	log, err := d.writer.replay()
+	log, err := d.writer.Replay()
 	if err != nil {
 		return nil, err
 	}
@@ -97,11 +99,9 @@ func (d *disk) openLogOnly() (*logStore, error) {
 // openDirectory sets writer, marker and lastGeneration.
 func (d *disk) openDirectory() (hasMarker bool, err error) {
 	fs := d.config.FS
-	d.writer = &logWriter{
-		fs: fs, directory: fs.PathJoin(d.config.Directory, "log"), segmentBytes: d.config.Limits.SegmentBytes,
-		readFiles: make(map[uint64]vfs.File),
-	}
-	if err := durablefile.CreateDirectory(fs, d.writer.directory, 0o700); err != nil {
+	logDirectory := fs.PathJoin(d.config.Directory, "log")
+	d.writer = wal.NewWriter(fs, logDirectory, d.config.Limits.SegmentBytes)
+	if err := durablefile.CreateDirectory(fs, logDirectory, 0o700); err != nil {
 		return false, err
 	}
 	marker, value, err := atomicfs.LocateMarker(fs, d.config.Directory, stateMarkerName)
@@ -146,7 +146,7 @@ func checkDirectoryUnused(fs vfs.FS, directory string) error {
 			return err
 		}
 		if slices.ContainsFunc(files, func(file string) bool { return name == "log" || strings.HasSuffix(file, ".sst") }) {
-			return fmt.Errorf("%w: %s has data in %s, but lacks its empty file marker.%s.*", ErrCorrupt, directory, name, stateMarkerName)
+			return fmt.Errorf("%w: %s has data in %s, but lacks its empty file marker.%s.*", storage.ErrCorrupt, directory, name, stateMarkerName)
 		}
 	}
 	return nil
@@ -155,11 +155,7 @@ func checkDirectoryUnused(fs vfs.FS, directory string) error {
 // removeObsoleteFiles deletes the other state databases and the segments before a gap. The caller has verified that the
 // remaining files are complete.
 func (d *disk) removeObsoleteFiles() error {
-	err := d.removeOtherStates()
-	for _, number := range d.writer.obsoleteNumbers {
-		err = errors.Join(err, d.config.FS.Remove(d.writer.getSegmentPath(number)))
-	}
-	return err
+	return errors.Join(d.removeOtherStates(), d.writer.RemoveObsoleteSegments())
 }
 
 func (d *disk) removeOtherStates() error {
@@ -188,23 +184,23 @@ func (d *disk) parseMarker(value string) error {
 }
 
 // openLog returns a log that contains or directly follows the applied position.
-func (d *disk) openLog(applied position) (*logStore, error) {
-	log, err := d.writer.replay()
+func (d *disk) openLog(applied wal.Position) (*wal.Log, error) {
+	log, err := d.writer.Replay()
 	if err != nil {
 		return nil, err
 	}
-	if log.base.Index > applied.Index {
-		return nil, fmt.Errorf("%w: the log starts after %v, but the state ends at %v", ErrCorrupt, log.base, applied)
+	if log.Base.Index > applied.Index {
+		return nil, fmt.Errorf("%w: the log starts after %v, but the state ends at %v", storage.ErrCorrupt, log.Base, applied)
 	}
 	if term, err := log.Term(applied.Index); err != nil || term != applied.Term {
 		// The disk is empty, its log was cut, or a crash interrupted the installation of a snapshot.
 		if applied.Term > initialTerm {
-			d.writer.recordCut(fmt.Errorf("the state ends at %v, but the log at %v", applied, log.getLast()))
+			d.writer.RecordCut(fmt.Errorf("the state ends at %v, but the log at %v", applied, log.GetLast()))
 		}
-		if err := d.writer.startSegment(applied, true); err != nil {
+		if err := d.writer.Reset(applied); err != nil {
 			return nil, err
 		}
-		log.applyChanges(d.writer.takeChanges())
+		log.ApplyChanges(d.writer.TakeChanges())
 	}
 	return log, nil
 }
@@ -242,7 +238,7 @@ func (d *disk) selectState(state *stateStore) (err error) {
 	d.selectedState = state
 	defer func() {
 		if value := recover(); value != nil { // Move panics when it cannot synchronize the directory.
-			err = fmt.Errorf("%w: %v", ErrStorage, value)
+			err = fmt.Errorf("%w: %v", storage.ErrStorage, value)
 		}
 	}()
 	return d.marker.Move(fmt.Sprintf(stateMarkerFormat, formatVersion, d.selectedState.generation))
@@ -256,10 +252,10 @@ func (d *disk) removeState(state *stateStore) error {
 }
 
 // write makes requests durable with one fsync of the log.
-func (d *disk) write(requests []writeRequest) ([]logChange, error) {
+func (d *disk) write(requests []writeRequest) ([]wal.Change, error) {
 	w := d.writer
-	if w.size >= w.segmentBytes {
-		if err := cmp.Or(d.checkWrittenFiles(), w.startSegment(w.last, false)); err != nil {
+	if w.IsSegmentFull() {
+		if err := cmp.Or(d.checkWrittenFiles(), w.StartNextSegment()); err != nil {
 			return nil, err
 		}
 	}
@@ -271,21 +267,21 @@ func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 			request.reset = &request.install.applied.Position
 		}
 		if request.reset != nil {
-			if err := w.startSegment(*request.reset, true); err != nil {
+			if err := w.Reset(*request.reset); err != nil {
 				return nil, err
 			}
 		}
 		if request.hardState != nil {
-			w.addHardState(*request.hardState)
+			w.AddHardState(*request.hardState)
 		}
 		for _, entry := range request.entries {
-			w.addEntry(entry)
+			w.AddEntry(entry)
 		}
 	}
-	if err := cmp.Or(w.sync(), d.checkWrittenFiles()); err != nil {
+	if err := cmp.Or(w.Sync(), d.checkWrittenFiles()); err != nil {
 		return nil, err
 	}
-	return w.takeChanges(), nil
+	return w.TakeChanges(), nil
 }
 
 func (d *disk) close() (err error) {
@@ -296,7 +292,7 @@ func (d *disk) close() (err error) {
 		err = errors.Join(err, d.marker.Close())
 	}
 	if d.writer != nil {
-		err = errors.Join(err, d.writer.close())
+		err = errors.Join(err, d.writer.Close())
 	}
 	return err
 }

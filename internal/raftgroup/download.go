@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -63,7 +65,7 @@ func (s *session) offerSnapshot(m *raftpb.Message) {
 	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.hasReleasedBacklog() {
 		return
 	}
-	if offered := (position{m.GetLogTerm(), m.GetIndex()}); s.containsSnapshot(offered) {
+	if offered := (wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}); s.containsSnapshot(offered) {
 		s.stepSnapshot(m, offered) // The leader has missed an acknowledgment; Raft repeats it.
 		return
 	}
@@ -96,7 +98,7 @@ func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
 	}
 	request := &chunkRequest{s.replica.makeAddress(d.sourceID), d.id, startKey}
 	methodReadChunk.Go(source, request, chunkTimeout, func(received *chunk, err error) {
-		if err == nil && received.Checksum != computeChecksum(received.Batch, received.NextKey) {
+		if err == nil && received.Checksum != wal.ComputeChecksum(received.Batch, received.NextKey) {
 			err = errors.New("chunk fails its checksum")
 		}
 		s.post(func() {
@@ -133,7 +135,7 @@ func (s *session) writeChunk(d *download) {
 				applied, err = d.state.readFlushedRecord()
 			}
 		}
-		if errors.Is(err, errNotOpen) {
+		if errors.Is(err, storage.ErrNotOpen) {
 			return nil // The download was aborted.
 		}
 		return err
@@ -151,7 +153,7 @@ func (s *session) writeChunk(d *download) {
 }
 
 func (s *stateStore) writeBatch(representation []byte) error {
-	return s.guard.run(func() error {
+	return s.guard.Run(func() error {
 		var batch pebble.Batch
 		if err := batch.SetRepr(representation); err != nil {
 			return err
@@ -172,7 +174,7 @@ func (s *session) fetchExternalState(d *download) {
 			case s.download != d:
 			case err == nil:
 				d.complete = true
-			case isCorruption(err) || isTransient(err):
+			case storage.IsCorruption(err) || storage.IsTransient(err):
 				s.fail(err)
 			default:
 				s.failDownload(fmt.Errorf("fetching external state: %w", err))
@@ -195,12 +197,12 @@ func (s *session) restoreSnapshot(m *raftpb.Message) {
 
 // containsSnapshot reports whether Raft would acknowledge a snapshot at p without restoring it.
 // No log write may be in progress.
-func (s *session) containsSnapshot(p position) bool {
+func (s *session) containsSnapshot(p wal.Position) bool {
 	term, err := s.log.Term(p.Index)
 	return p.Index <= s.applied.Position.Index || err == nil && term == p.Term
 }
 
-func (s *session) stepSnapshot(m *raftpb.Message, p position) {
+func (s *session) stepSnapshot(m *raftpb.Message, p wal.Position) {
 	s.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: m.From, To: m.To, Term: m.Term, Snapshot: s.describeSnapshot(p)})
 }
 
@@ -233,4 +235,8 @@ func (s *session) abortDownload() {
 
 func (s *session) removeState(state *stateStore) {
 	s.runWork(func() error { return s.disk.removeState(state) }, func() {})
+}
+
+func (s *session) describeSnapshot(p wal.Position) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: s.makeConfState(), Index: &p.Index, Term: &p.Term}}
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -78,7 +79,7 @@ func (s *session) stopNode(next func()) {
 	s.release.index, s.release.held = 0, nil
 	s.observeRole(nil)
 	s.afterWrites(func() {
-		s.last = s.log.getLast()
+		s.last = s.log.GetLast()
 		s.loadLineage()
 		next()
 	})
@@ -141,7 +142,7 @@ func (s *session) resign() {
 func (s *session) campaign() {
 	switch {
 	case !s.restart.atFloor || !s.isVoter(s.config.ID) || s.replay.isRollback || s.download != nil && !s.download.complete:
-	case s.last == s.log.getLast():
+	case s.last == s.log.GetLast():
 		s.logIgnored(s.node.Campaign())
 		s.resetElectionTimer(preVoteTicks)
 	case !s.election.isCampaignQueued:
@@ -172,7 +173,7 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 			s.raiseTerm(m.GetTerm() - 1) // For maxUnseenTerms. Raft responds once that term is durable.
 		}
 	case raftpb.MsgTimeoutNow:
-		if s.last != s.log.getLast() || s.replay.isRollback {
+		if s.last != s.log.GetLast() || s.replay.isRollback {
 			return // As in campaign. The leader repeats it after the next acknowledgment.
 		}
 	case raftpb.MsgAppResp:
@@ -181,11 +182,11 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		s.log.readsOneEntry = s.isProbing(m.GetFrom()) // send discards the entries of a probe.
+		s.log.ReadsOneEntry = s.isProbing(m.GetFrom()) // send discards the entries of a probe.
 	default:
 	}
 	s.step(m)
-	s.log.readsOneEntry = false
+	s.log.ReadsOneEntry = false
 	if s.leaderTerm != 0 && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > s.leaderTerm {
 		s.campaign() // A replica has joined in a higher term (restart rule, step 2).
 	}
@@ -196,7 +197,7 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 // split, which costs another election timeout. A pre-vote that is dropped is repeated.
 func (s *session) winsTieAgainst(preVote *raftpb.Message) bool {
 	return s.election.silentTicks == 0 && s.config.ID < preVote.GetFrom() && s.node.BasicStatus().RaftState == raft.StatePreCandidate &&
-		position{preVote.GetLogTerm(), preVote.GetIndex()} == s.log.getLast()
+		wal.Position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()} == s.log.GetLast()
 }
 
 // observeTerm gives the election of a new term time to finish.
@@ -229,7 +230,7 @@ func (s *session) observeRole(state *raft.SoftState) {
 		if leaderTerm != 0 {
 			s.abortDownload()
 			s.startArchiver()
-			last, _ := s.log.getEntryID(s.log.getLast().Index)
+			last, _ := s.log.GetEntryID(s.log.GetLast().Index)
 			s.proposals.link = last.Checksum
 		}
 	}
@@ -270,4 +271,22 @@ func (s *session) makeNotLeaderError() error {
 // isPeerActive reports whether id is a peer that has answered one of the last few heartbeats.
 func (s *session) isPeerActive(id uint64) bool {
 	return id != s.config.ID && s.config.Loop.Monotonic()-s.peers[id].lastHeardTime < 4*tickInterval
+}
+
+// raftStorage adds the methods of raft.Storage that depend on the applied state.
+type raftStorage struct {
+	*wal.Log
+	session *session
+}
+
+// InitialState implements raft.Storage.
+func (r raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	s := r.session
+	state := &raftpb.HardState{Term: new(s.hardState.Term), Vote: new(s.hardState.Vote), Commit: new(s.applied.Position.Index)}
+	return state, s.makeConfState(), nil
+}
+
+// Snapshot implements raft.Storage. The data travels outside Raft.
+func (r raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return r.session.describeSnapshot(r.session.applied.Position), nil
 }

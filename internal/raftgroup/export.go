@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -26,7 +28,7 @@ type export struct {
 	appliedIndex uint64
 	lastUseTime  time.Duration
 
-	guard workGuard // covers the following fields
+	guard storage.Guard // covers the following fields
 	// takeSnapshot sets snapshot and snapshotIndex at its first call, unless it fails.
 	takeSnapshot  func() error
 	snapshot      *pebble.Snapshot
@@ -36,7 +38,7 @@ type export struct {
 func newExport(state *stateStore, downloadID, appliedIndex uint64) *export {
 	e := &export{downloadID: downloadID, appliedIndex: appliedIndex}
 	e.takeSnapshot = sync.OnceValue(func() error {
-		return state.guard.run(func() error {
+		return state.guard.Run(func() error {
 			snapshot, applied, err := state.takeSnapshot()
 			e.snapshot, e.snapshotIndex = snapshot, applied.Position.Index
 			return err
@@ -46,7 +48,7 @@ func newExport(state *stateStore, downloadID, appliedIndex uint64) *export {
 }
 
 func (e *export) close() {
-	e.guard.close(func() {
+	e.guard.Close(func() {
 		if e.snapshot != nil {
 			_ = e.snapshot.Close() // It fails only if the database is closed.
 		}
@@ -70,7 +72,7 @@ func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
 	var err error
 	// Pebble reports corruption to the fence, so an error here concerns only the receiver.
 	s.config.Loop.Go(func() {
-		err = e.guard.run(func() error { return e.fillChunk(result, request.StartKey, s.config.Limits.SnapshotChunkBytes) })
+		err = e.guard.Run(func() error { return e.fillChunk(result, request.StartKey, s.config.Limits.SnapshotChunkBytes) })
 	}, func() {
 		if e.sourceTerm == 0 {
 			e.sourceTerm = s.hardState.Term
@@ -101,7 +103,7 @@ func (e *export) fillChunk(result *chunk, startKey []byte, chunkBytes int) error
 		}
 	}
 	result.Batch = batch.Repr()
-	result.Checksum = computeChecksum(result.Batch, result.NextKey)
+	result.Checksum = wal.ComputeChecksum(result.Batch, result.NextKey)
 	return errors.Join(err, iterator.Close())
 }
 

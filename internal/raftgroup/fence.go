@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
 // fence is the file system that Pebble sees. Pebble answers a write error by ending the process,
@@ -41,7 +43,7 @@ func (f *fence) getError() error {
 func (f *fence) attempt(write func() error) error {
 	if f.getError() == nil {
 		if err := write(); err != nil {
-			f.activate(fmt.Errorf("%w: %w", ErrStorage, err))
+			f.activate(fmt.Errorf("%w: %w", storage.ErrStorage, err))
 		}
 	}
 	return nil
@@ -118,8 +120,8 @@ func (f *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *checkedFile) checkRead(count int, err error) (int, error) {
-	if err = classifyReadError(err); errors.Is(err, errUnreadable) {
-		err = fmt.Errorf("%w, in the state database: %w", err, errStateCorrupt)
+	if err = storage.ClassifyReadError(err); errors.Is(err, storage.ErrUnreadable) {
+		err = fmt.Errorf("%w, in the state database: %w", err, storage.ErrStateCorrupt)
 		f.fence.activate(err)
 	}
 	return count, err

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -54,7 +55,7 @@ func TestFenceSurvivesFailuresOfBackgroundWork(t *testing.T) {
 				flushedIndex = applied.Position.Index
 			}
 		}
-		requireErrorIs(t, state.flush(), ErrStorage)
+		requireErrorIs(t, state.flush(), storage.ErrStorage)
 		if err := state.close(); err != nil {
 			t.Logf("round %d: closing: %v", round, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
@@ -98,14 +99,14 @@ func TestProbeReadsOneEntryFromTheLeadersDisk(t *testing.T) {
 			}))
 			config.TunePebble = func(options *pebble.Options) {
 				simenv.TunePebble(options)
-				options.MemTableSize = 2 * maxCachedEntryBytes // The simulation allows no background flush.
+				options.MemTableSize = 2 * wal.MaxCachedEntryBytes // The simulation allows no background flush.
 			}
 		}
 	}
 	g.startAll()
 	oldLeader, _ := g.splitRoles()
 	oldLeader.WorkLatency = time.Hour
-	g.commit(maxCachedEntryBytes/g.commandPadding + 20)
+	g.commit(wal.MaxCachedEntryBytes/g.commandPadding + 20)
 	readCount.Store(0)
 	const heartbeatCount = 100
 	g.Run(heartbeatCount * tickInterval)

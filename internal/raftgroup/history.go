@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 const (
@@ -57,7 +60,7 @@ func (r *Replica) GetAppliedPosition() (term, index uint64) {
 // LacksEntry reports whether the applied state lacks an entry that any history of the group has committed.
 func (r *Replica) LacksEntry(term, index uint64) bool {
 	appliedTerm, appliedIndex := r.GetAppliedPosition()
-	return r.session == nil || term > appliedTerm || index > appliedIndex || excludesPosition(r.session.applied.Lineage, position{term, index})
+	return r.session == nil || term > appliedTerm || index > appliedIndex || excludesPosition(r.session.applied.Lineage, wal.Position{Term: term, Index: index})
 }
 
 // IsTermForgotten reports whether LacksEntry may miss an entry of term, because the lineage has dropped the start of the next history.
@@ -91,7 +94,7 @@ func cutLineage(starts lineage, index uint64) lineage {
 }
 
 // extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
-func extendLineage(starts lineage, previous position, term uint64) lineage {
+func extendLineage(starts lineage, previous wal.Position, term uint64) lineage {
 	starts = cutLineage(starts, previous.Index)
 	if term < previous.Term+historyTermGap {
 		return starts
@@ -105,7 +108,7 @@ func extendLineage(starts lineage, previous position, term uint64) lineage {
 }
 
 // excludesPosition reports whether starts proves that its log lacks the entry at p, and always will.
-func excludesPosition(starts lineage, p position) bool {
+func excludesPosition(starts lineage, p wal.Position) bool {
 	return slices.ContainsFunc(starts, func(start historyStart) bool {
 		return p.Term < start.Term && (p.Term > start.Previous.Term || p.Index > start.Previous.Index)
 	})
@@ -143,9 +146,9 @@ func (s *session) stepTerm(term uint64) {
 func (s *session) loadLineage() {
 	previous := s.applied.Position
 	s.lineage = s.applied.Lineage
-	for _, entry := range s.log.entries[previous.Index-s.log.base.Index:] {
-		s.lineage = extendLineage(s.lineage, previous, entry.term)
-		previous = position{entry.term, previous.Index + 1}
+	for next := range s.log.ListPositionsAfter(previous.Index) {
+		s.lineage = extendLineage(s.lineage, previous, next.Term)
+		previous = next
 	}
 }
 
@@ -153,9 +156,9 @@ func (s *session) loadLineage() {
 func (s *session) trackEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if index := entry.GetIndex() - 1; index != s.last.Index {
-			s.last = position{s.findTerm(index), index}
+			s.last = wal.Position{Term: s.findTerm(index), Index: index}
 		}
-		s.lineage, s.last = extendLineage(s.lineage, s.last, entry.GetTerm()), getPosition(entry)
+		s.lineage, s.last = extendLineage(s.lineage, s.last, entry.GetTerm()), wal.GetPosition(entry)
 	}
 }
 
@@ -200,7 +203,7 @@ func (s *session) admitLineage(m *raftpb.Message, sender *envelope) bool {
 		return !isExcluded
 	}
 	commitIndex := s.node.BasicStatus().GetCommit()
-	if !excludesPosition(senderLineage, position{s.findTerm(commitIndex), commitIndex}) {
+	if !excludesPosition(senderLineage, wal.Position{Term: s.findTerm(commitIndex), Index: commitIndex}) {
 		return true
 	}
 	// The released entries are applied first. The others were never revealed, so the leader may replace them.
@@ -218,7 +221,7 @@ func (s *session) failWithOtherHistory() {
 func (s *session) flushAppliedRecord() {
 	state := s.state
 	s.runWork(func() error {
-		if err := state.flush(); !errors.Is(err, errNotOpen) { // A snapshot may have replaced the state.
+		if err := state.flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
 			return err
 		}
 		return nil

@@ -179,7 +179,7 @@ func TestBackupWithAnUnappliedLaterHistoryWaitsForOverride(t *testing.T) {
 	g.members[2].Start()
 	g.waitUntil(5*time.Second, "a replica has written the first entry", func() bool {
 		s := g.members[2].replica.session
-		return s != nil && s.opened && s.log.getLast().Index > 1
+		return s != nil && s.opened && s.log.GetLast().Index > 1
 	})
 	disks[2] = g.members[2].Disk.Clone()
 	for i, disk := range disks {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -87,8 +88,8 @@ func (s *session) isMembershipSettled() bool {
 
 // adoptMembership switches to applied unless the replica knows a newer membership. Its write precedes that of any
 // later entry or vote. If a crash loses it, the restart rule learns it again.
-func (s *session) adoptMembership(applied membership) {
-	if applied.Position.compare(s.hardState.Membership.Position) <= 0 {
+func (s *session) adoptMembership(applied wal.Membership) {
+	if applied.Position.Compare(s.hardState.Membership.Position) <= 0 {
 		return
 	}
 	if s.node != nil {
@@ -163,7 +164,7 @@ func (s *session) overrideVoters(term uint64) (isChanged bool) {
 	newestID, newest := s.config.ID, s.last
 	for _, id := range s.replica.peerIDs {
 		if reported := s.restart.queries[id].report; reported != nil {
-			if order := reported.Last.compare(newest); order > 0 || order == 0 && id < newestID {
+			if order := reported.Last.Compare(newest); order > 0 || order == 0 && id < newestID {
 				newestID, newest = id, reported.Last
 			}
 		}
@@ -172,7 +173,7 @@ func (s *session) overrideVoters(term uint64) (isChanged bool) {
 		return false
 	}
 	s.config.Logger.Warn("the override replaces the voters")
-	s.adoptMembership(membership{Position: position{Term: term}, VoterCount: max(s.replica.getTargetCount(), int(newestID))})
+	s.adoptMembership(wal.Membership{Position: wal.Position{Term: term}, VoterCount: max(s.replica.getTargetCount(), int(newestID))})
 	return true
 }
 
@@ -219,11 +220,11 @@ func (s *session) proposeNextMembership(targetCount int) {
 	case s.config.ID > uint64(targetCount):
 		s.transferLeadership()
 	case current.VoterCount < targetCount && current.IsGrowing:
-		s.proposeMembership(membership{VoterCount: current.VoterCount + 1})
+		s.proposeMembership(wal.Membership{VoterCount: current.VoterCount + 1})
 	case current.VoterCount < targetCount:
-		s.proposeMembership(membership{VoterCount: current.VoterCount, IsGrowing: true})
+		s.proposeMembership(wal.Membership{VoterCount: current.VoterCount, IsGrowing: true})
 	default:
-		s.proposeMembership(membership{VoterCount: max(current.VoterCount-1, targetCount)})
+		s.proposeMembership(wal.Membership{VoterCount: max(current.VoterCount-1, targetCount)})
 	}
 }
 
@@ -231,21 +232,21 @@ func (s *session) proposeNextMembership(targetCount int) {
 // It also records those of an override, which no entry has.
 func (s *session) recordFirstMembership() {
 	if s.hardState.Membership.Position.Index == 0 && s.change.awaitedIndex == 0 && s.applied.Position.Term == s.leaderTerm {
-		s.proposeMembership(membership{VoterCount: s.getVoterCount()})
+		s.proposeMembership(wal.Membership{VoterCount: s.getVoterCount()})
 	}
 }
 
-func (s *session) proposeMembership(next membership) {
-	if s.proposeEntry(append(startEntry(nil, entryMembership), rpc.Encode(&next)...), &pendingEntry{}) {
+func (s *session) proposeMembership(next wal.Membership) {
+	if s.proposeEntry(append(wal.StartEntry(nil, wal.EntryMembership), rpc.Encode(&next)...), &pendingEntry{}) {
 		s.change.awaitedIndex = s.last.Index
 	}
 }
 
-// decodeMembershipEntry returns the membership of the entryMembership at p.
-func decodeMembershipEntry(p position, payload []byte) (membership, error) {
-	decoded, err := rpc.Decode[membership](payload)
+// decodeMembershipEntry returns the membership of the wal.EntryMembership at p.
+func decodeMembershipEntry(p wal.Position, payload []byte) (wal.Membership, error) {
+	decoded, err := rpc.Decode[wal.Membership](payload)
 	if err != nil {
-		return membership{}, fmt.Errorf("decoding a membership: %w", err)
+		return wal.Membership{}, fmt.Errorf("decoding a membership: %w", err)
 	}
 	decoded.Position = p
 	return *decoded, nil

@@ -1,17 +1,16 @@
 package raftgroup
 
 import (
-	"cmp"
-	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
-//msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
-//msgp:vartuple membership peerStatus fenceRequest discardRequest archiveRecord generationStart
+//msgp:vartuple address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
+//msgp:vartuple peerStatus fenceRequest discardRequest archiveRecord
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
@@ -23,24 +22,11 @@ var (
 	methodReadChunk = rpc.NewMethod[chunkRequest, chunk](103, "raftgroup.ReadChunk", rpc.RoleShard, rpc.RoleSequencer)
 )
 
-// position identifies a log entry.
-type position struct {
-	Term  uint64
-	Index uint64
-}
-
-// compare orders the ends of two logs by how up to date they are (Raft paper, Section 5.4.1).
-func (p position) compare(other position) int {
-	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
-}
-
-func (p position) String() string { return fmt.Sprintf("(term %d, index %d)", p.Term, p.Index) }
-
 // historyStart describes the first entry of a history.
 type historyStart struct {
 	Term uint64
 	// Previous is the position of the entry before it.
-	Previous position
+	Previous wal.Position
 	// Overridden means that an override was applied in this history. Only an appliedRecord sets it.
 	Overridden bool
 }
@@ -50,16 +36,7 @@ type address struct {
 	From  uint64
 	To    uint64
 	// Membership is the sender's hardState.Membership. It is nil in an envelope for a replica that has applied it.
-	Membership *membership
-}
-
-// membership says which replicas vote. Its zero value is unknown.
-type membership struct {
-	// Position is that of the entryMembership. An override that replaces the voters uses index 0 of a new history's term.
-	Position   position
-	VoterCount int
-	// IsGrowing means that the next membership may add a voter.
-	IsGrowing bool
+	Membership *wal.Membership
 }
 
 // envelope carries Raft messages, one way.
@@ -121,7 +98,7 @@ type wireEntry struct {
 // report is a replica's answer to one that restarted.
 type report struct {
 	Term uint64
-	Last position
+	Last wal.Position
 	// Incomplete means that the replica's data was lost or damaged, and that it has not caught up since.
 	Incomplete bool
 	// Waiting means that the replica has not joined the group.
@@ -138,7 +115,7 @@ type report struct {
 	IsBelowFloor bool
 	// ReleasedIndex is the last entry that the replica has applied, or that a suspension in its log may have released.
 	ReleasedIndex uint64
-	Membership    membership
+	Membership    wal.Membership
 }
 
 // fenceRequest asks for a report from a replica that takes part in no term below Term afterwards.
@@ -191,7 +168,7 @@ type probeReply struct {
 // appliedRecord is stored in the state database, in the same batch as the commands it covers.
 type appliedRecord struct {
 	Group    string
-	Position position
+	Position wal.Position
 	// Override is the highest override number in an applied entry.
 	Override uint64
 	// Lineage is that of the applied entries.
@@ -199,8 +176,8 @@ type appliedRecord struct {
 	Archive archiveRecord
 	// Checksum is the chained checksum at Position, or 0.
 	Checksum uint32
-	// Membership is that of the last applied entryMembership.
-	Membership membership
+	// Membership is that of the last applied wal.EntryMembership.
+	Membership wal.Membership
 }
 
 // archiveRecord is what the log says about the archive. Its zero value is a group that has never had one.
@@ -214,10 +191,4 @@ type archiveRecord struct {
 	UnconfirmedHistory uint64
 	// LogBytes measures the entries of the generation.
 	LogBytes uint64
-}
-
-// generationStart is the payload of an entryGeneration.
-type generationStart struct {
-	Generation    uint64
-	KeepsPrevious bool
 }

@@ -4,6 +4,7 @@ package raftgroup
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -67,7 +68,7 @@ func (z *address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Membership = nil
 		} else {
 			if z.Membership == nil {
-				z.Membership = new(membership)
+				z.Membership = new(wal.Membership)
 			}
 			bts, err = z.Membership.UnmarshalMsg(bts)
 			if err != nil {
@@ -107,18 +108,23 @@ func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 7
 	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Group)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Position.Term)
-	o = msgp.AppendUint64(o, z.Position.Index)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Override)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
 	for za0001 := range z.Lineage {
-		o, err = z.Lineage[za0001].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Lineage[za0001].Term)
+		o, err = z.Lineage[za0001].Previous.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Lineage", za0001)
+			err = msgp.WrapError(err, "Lineage", za0001, "Previous")
 			return
 		}
+		o = msgp.AppendBool(o, z.Lineage[za0001].Overridden)
 	}
 	o, err = z.Archive.MarshalMsg(o)
 	if err != nil {
@@ -151,36 +157,10 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Position.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Position")
 			return
-		}
-		for zb0002 > 0 {
-			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -193,22 +173,56 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineage")
 			return
 		}
-		if cap(z.Lineage) >= int(zb0003) {
-			z.Lineage = (z.Lineage)[:zb0003]
+		if cap(z.Lineage) >= int(zb0002) {
+			z.Lineage = (z.Lineage)[:zb0002]
 		} else {
-			z.Lineage = make([]historyStart, zb0003)
+			z.Lineage = make([]historyStart, zb0002)
 		}
 		for za0001 := range z.Lineage {
-			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lineage", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				z.Lineage[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0001, "Term")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Lineage[za0001].Previous.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0001, "Previous")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Lineage[za0001].Overridden, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0001, "Overridden")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -252,9 +266,9 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *appliedRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Group) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Group) + z.Position.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Lineage {
-		s += z.Lineage[za0001].Msgsize()
+		s += 1 + msgp.Uint64Size + z.Lineage[za0001].Previous.Msgsize() + msgp.BoolSize
 	}
 	s += z.Archive.Msgsize() + msgp.Uint32Size + z.Membership.Msgsize()
 	return
@@ -565,11 +579,15 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Applied)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
 	for za0002 := range z.Lineage {
-		o, err = z.Lineage[za0002].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Lineage[za0002].Term)
+		o, err = z.Lineage[za0002].Previous.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Lineage", za0002)
+			err = msgp.WrapError(err, "Lineage", za0002, "Previous")
 			return
 		}
+		o = msgp.AppendBool(o, z.Lineage[za0002].Overridden)
 	}
 	if z.Status == nil {
 		o = msgp.AppendNil(o)
@@ -649,10 +667,44 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Lineage = make([]historyStart, zb0003)
 		}
 		for za0002 := range z.Lineage {
-			bts, err = z.Lineage[za0002].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lineage", za0002)
 				return
+			}
+			for zb0004 > 0 {
+				z.Lineage[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0002, "Term")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Lineage[za0002].Previous.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0002, "Previous")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Lineage[za0002].Overridden, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0002, "Overridden")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -697,7 +749,7 @@ func (z *envelope) Msgsize() (s int) {
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Lineage {
-		s += z.Lineage[za0002].Msgsize()
+		s += 1 + msgp.Uint64Size + z.Lineage[za0002].Previous.Msgsize() + msgp.BoolSize
 	}
 	if z.Status == nil {
 		s += msgp.NilSize
@@ -840,68 +892,16 @@ func (z *fitness) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z generationStart) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Generation)
-	o = msgp.AppendBool(o, z.KeepsPrevious)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *generationStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Generation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.KeepsPrevious, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "KeepsPrevious")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z generationStart) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *historyStart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Term)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Previous.Term)
-	o = msgp.AppendUint64(o, z.Previous.Index)
+	o, err = z.Previous.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Previous")
+		return
+	}
 	o = msgp.AppendBool(o, z.Overridden)
 	return
 }
@@ -923,36 +923,10 @@ func (z *historyStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Previous.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Previous")
 			return
-		}
-		for zb0002 > 0 {
-			z.Previous.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Previous", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Previous.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Previous", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -979,98 +953,7 @@ func (z *historyStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *historyStart) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Position.Term)
-	o = msgp.AppendUint64(o, z.Position.Index)
-	o = msgp.AppendInt(o, z.VoterCount)
-	o = msgp.AppendBool(o, z.IsGrowing)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		for zb0002 > 0 {
-			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.VoterCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "VoterCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsGrowing, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsGrowing")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *membership) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Previous.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1332,59 +1215,6 @@ func (z *peerStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z position) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Index)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z position) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1496,10 +1326,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 12
 	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Term)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Last.Term)
-	o = msgp.AppendUint64(o, z.Last.Index)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
 	o = msgp.AppendBool(o, z.Incomplete)
 	o = msgp.AppendBool(o, z.Waiting)
 	o = msgp.AppendUint64(o, z.KnownOverride)
@@ -1512,11 +1343,15 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.LogOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
 	for za0001 := range z.Lineage {
-		o, err = z.Lineage[za0001].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Lineage[za0001].Term)
+		o, err = z.Lineage[za0001].Previous.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Lineage", za0001)
+			err = msgp.WrapError(err, "Lineage", za0001, "Previous")
 			return
 		}
+		o = msgp.AppendBool(o, z.Lineage[za0001].Overridden)
 	}
 	o = msgp.AppendBool(o, z.IsBelowFloor)
 	o = msgp.AppendUint64(o, z.ReleasedIndex)
@@ -1545,36 +1380,10 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Last.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Last")
 			return
-		}
-		for zb0002 > 0 {
-			z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1627,22 +1436,56 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineage")
 			return
 		}
-		if cap(z.Lineage) >= int(zb0003) {
-			z.Lineage = (z.Lineage)[:zb0003]
+		if cap(z.Lineage) >= int(zb0002) {
+			z.Lineage = (z.Lineage)[:zb0002]
 		} else {
-			z.Lineage = make([]historyStart, zb0003)
+			z.Lineage = make([]historyStart, zb0002)
 		}
 		for za0001 := range z.Lineage {
-			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lineage", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				z.Lineage[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0001, "Term")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Lineage[za0001].Previous.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0001, "Previous")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Lineage[za0001].Overridden, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", za0001, "Overridden")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1686,9 +1529,9 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + z.Last.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Lineage {
-		s += z.Lineage[za0001].Msgsize()
+		s += 1 + msgp.Uint64Size + z.Lineage[za0001].Previous.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.BoolSize + msgp.Uint64Size + z.Membership.Msgsize()
 	return

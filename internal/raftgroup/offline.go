@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -52,7 +53,7 @@ func (r *OfflineReplica) Apply(command []byte) (any, error) {
 
 // CommitEntry ends the current entry.
 func (r *OfflineReplica) CommitEntry() error {
-	r.applied.Position = position{Term: offlineTerm, Index: r.applied.Position.Index + 1}
+	r.applied.Position = wal.Position{Term: offlineTerm, Index: r.applied.Position.Index + 1}
 	if buffer := r.state.buffer; buffer != nil {
 		if err := r.state.update(&r.applied, func(*pebble.Batch) error { return nil }); err != nil || buffer.Size() < int(r.state.options.MemTableSize) {
 			return err
@@ -81,8 +82,8 @@ func (r *OfflineReplica) Close() error {
 		err = r.disk.fence.getError()
 	}
 	if err == nil {
-		r.disk.writer.hardState.Term = offlineTerm
-		err = r.disk.writer.startSegment(r.applied.Position, true)
+		r.disk.writer.HardState.Term = offlineTerm
+		err = r.disk.writer.Reset(r.applied.Position)
 	}
 	return errors.Join(err, r.disk.close())
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
 // CheckBeforeOverride returns an error if the replica's data is damaged, because an override may make it the only copy.
@@ -29,10 +31,10 @@ func (r *Replica) CheckBeforeOverride() error {
 		}
 		return err
 	})
-	if err == nil || errors.Is(err, errNotOpen) { // RequestOverride decides about a disk that is not open.
+	if err == nil || errors.Is(err, storage.ErrNotOpen) { // RequestOverride decides about a disk that is not open.
 		return nil
 	}
-	if isCorruption(err) {
+	if storage.IsCorruption(err) {
 		r.config.Loop.Post(func() {
 			if r.ShareState() == state {
 				r.Halt(err)

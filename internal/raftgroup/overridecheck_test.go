@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // startCopyFromSurvivor erases two replicas, gives the overrides, and returns once one of them copies the third's snapshot.
@@ -52,7 +54,7 @@ func TestDamagedBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 	for name, damage := range map[string]func(*testGroup, *testMember){
 		"none": func(*testGroup, *testMember) {},
 		"record": func(_ *testGroup, member *testMember) {
-			member.Disk.FlipBit(slices.Max(listFilesWith(member, "/log/")), 8*recordPrefixBytes)
+			member.Disk.FlipBit(slices.Max(listFilesWith(member, "/log/")), 8*wal.RecordPrefixBytes)
 		},
 		"log": func(g *testGroup, member *testMember) {
 			for _, name := range listFilesWith(member, "/log/") {
@@ -84,7 +86,7 @@ func TestSecondStartRemembersTheDamageOfABackup(t *testing.T) {
 	g.commit(5)
 	restored := g.members[0]
 	g.cloneFlushedDisk(restored)
-	restored.Disk.FlipBit(slices.Max(listFilesWith(restored, "/log/")), 8*recordPrefixBytes)
+	restored.Disk.FlipBit(slices.Max(listFilesWith(restored, "/log/")), 8*wal.RecordPrefixBytes)
 	g.startFromBackup(restored.Disk)
 	if g.Run(time.Second); restored.replica.discardedDamage.Load() == nil {
 		t.Fatal("the first start has found no damage")

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -61,9 +62,9 @@ func (s *session) enqueueCommand(command []byte, done func(any, error)) error {
 		return err
 	}
 	if len(queue.open.commands) == 0 {
-		queue.data = startEntry(queue.data, entryCommands)
+		queue.data = wal.StartEntry(queue.data, wal.EntryCommands)
 	}
-	queue.data = appendCommand(queue.data, command)
+	queue.data = wal.AppendCommand(queue.data, command)
 	queue.open.commands = append(queue.open.commands, done)
 	queue.open.byteCount += len(command)
 	queue.pendingBytes += len(command)
@@ -146,12 +147,12 @@ func (q *proposalQueue) adjustPendingTotals(pending *pendingEntry, sign int) {
 
 // proposeEntry appends data, which Raft copies, to the leader's log.
 func (s *session) proposeEntry(data []byte, pending *pendingEntry) (accepted bool) {
-	if s.node.Propose(finishEntry(data, s.proposals.link)) != nil { // Leadership is being transferred.
+	if s.node.Propose(wal.FinishEntry(data, s.proposals.link)) != nil { // Leadership is being transferred.
 		s.failRequests(pending, s.makeNotLeaderError())
 		return false
 	}
-	header, _ := splitEntry(data)
-	s.last, s.proposals.link = position{s.leaderTerm, s.last.Index + 1}, header.checksum
+	header, _ := wal.SplitEntry(data)
+	s.last, s.proposals.link = wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}, header.Checksum
 	pending.index = s.last.Index
 	s.proposals.proposed = append(s.proposals.proposed, pending)
 	s.proposals.adjustPendingTotals(pending, +1)

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // processReady does what Raft asks for, with asynchronous storage writes: the loop never waits
@@ -41,8 +43,8 @@ func (s *session) processReady() {
 // writeRequest is one step of the log's history. The fields take effect in this order.
 type writeRequest struct {
 	install   *download
-	reset     *position // starts an empty log after that entry
-	hardState *hardState
+	reset     *wal.Position // starts an empty log after that entry
+	hardState *wal.HardState
 	entries   []*raftpb.Entry
 	// done, unless it is nil, runs once this request and all earlier ones are durable.
 	done func()
@@ -126,7 +128,7 @@ func (s *session) startWrite() {
 		return
 	}
 	*queue = writeQueue{inProgress: requests, busy: true, startTime: s.config.Loop.Monotonic()}
-	var changes []logChange
+	var changes []wal.Change
 	s.runWork(func() (err error) {
 		changes, err = s.disk.write(requests)
 		return err
@@ -135,7 +137,7 @@ func (s *session) startWrite() {
 		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
 		s.measurements.writeCount++
 		s.measurements.writeTime += duration
-		s.log.applyChanges(changes)
+		s.log.ApplyChanges(changes)
 		queue.inProgress = nil
 		for _, request := range requests {
 			if request.install != nil && !s.switchState(request.install) {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -30,31 +30,6 @@ const (
 // errPanic marks a violated assertion. Reopening rebuilds all memory and repeats the restart rule.
 var errPanic = errors.New("panic")
 
-var (
-	// errStateCorrupt marks damage in the state database, which leaves the log intact.
-	errStateCorrupt = fmt.Errorf("%w", ErrCorrupt)
-	// errUnreadable marks a read that failed with EIO. That is damage, unless the whole device is only absent for a while.
-	errUnreadable = fmt.Errorf("%w", ErrCorrupt)
-)
-
-// classifyReadError marks the error of a read from a damaged block.
-func classifyReadError(err error) error {
-	if durablefile.IsUnreadable(err) {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	return err
-}
-
-func isCorruption(err error) bool {
-	return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err)
-}
-
-func isTransient(err error) bool {
-	_, isErrno := errors.AsType[syscall.Errno](err)
-	_, isPathError := errors.AsType[*fs.PathError](err)
-	return isErrno || isPathError || errors.Is(err, ErrStorage) || errors.Is(err, errPanic)
-}
-
 // fail ends the session and starts the recovery that suits cause.
 func (s *session) fail(cause error) {
 	if s.detached {
@@ -67,9 +42,9 @@ func (s *session) fail(cause error) {
 	if errors.Is(cause, errFilesDeleted) {
 		r.appliedBeforeDeletion = s.applied.Position.Index
 	}
-	isUnusable := isCorruption(cause) || errors.Is(cause, errOtherHistory)
+	isUnusable := storage.IsCorruption(cause) || errors.Is(cause, errOtherHistory)
 	r.unusable = &unusableDisk{lossReport: report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}}
-	isStateDamaged := errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)
+	isStateDamaged := errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)
 	switch {
 	case isStateDamaged && s.opened:
 		r.haltedReport = s.makeReport()
@@ -101,7 +76,7 @@ func (s *session) fail(cause error) {
 			r.openLogOnly()
 		case isUnusable:
 			r.awaitHealthyGroup(r.unusable)
-		case isTransient(cause):
+		case storage.IsTransient(cause) || errors.Is(cause, errPanic):
 			r.retryLater(maxDelay, r.openSession)
 		}
 	})
@@ -121,7 +96,7 @@ type unusableDisk struct {
 	// isLossAccepted means that an override, on any replica, has given up the history of the disk.
 	isLossAccepted bool
 	// archiveEnd, unless it is zero, is the last entry of an archive that has replaced the history of the disk.
-	archiveEnd position
+	archiveEnd wal.Position
 }
 
 // awaitHealthyGroup discards an unusable disk once a leader has committed an entry without this
@@ -135,7 +110,7 @@ func (r *Replica) awaitHealthyGroup(unusable *unusableDisk) {
 		renameDisk()
 		return
 	}
-	if unusable.archiveEnd != (position{}) {
+	if unusable.archiveEnd != (wal.Position{}) {
 		r.awaitYieldingPeers(unusable)
 		return
 	}
@@ -227,7 +202,7 @@ func (r *Replica) replaceDiskFromArchive(isNeeded func() bool) {
 }
 
 func (r *Replica) retryUnreadableDisk() {
-	if errors.Is(r.haltCause, errUnreadable) {
+	if errors.Is(r.haltCause, storage.ErrUnreadable) {
 		r.endRecovery(r.openSession)
 	}
 }

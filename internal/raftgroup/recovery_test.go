@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
@@ -128,7 +129,7 @@ func TestCorruptionOnAllReplicasDeletesNothing(t *testing.T) {
 	g.commit(3)
 	g.checkConvergence()
 	for _, member := range g.members {
-		member.replica.Halt(ErrCorrupt)
+		member.replica.Halt(storage.ErrCorrupt)
 	}
 	g.Run(time.Minute)
 	for _, member := range g.members {

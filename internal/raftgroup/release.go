@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // releaseState holds committed entries back until they may be applied. Replies and signatures come from
@@ -17,7 +17,7 @@ import (
 // An entry is released once it is committed and either
 //
 //   - the archive has it, or
-//   - a committed entrySuspend or entryGeneration precedes or follows it, with no entryResume in between.
+//   - a committed wal.EntrySuspend or wal.EntryGeneration precedes or follows it, with no wal.EntryResume in between.
 //
 // The leader decides that, and tells each follower the identity of its last released entry.
 type releaseState struct {
@@ -33,41 +33,21 @@ type releaseState struct {
 // messageRelease is the message.Type of a notice. Raft's own types are not negative.
 const messageRelease = -1
 
-// archiveMark is an entry that changes the archiveRecord.
-type archiveMark struct {
-	index uint64
-	kind  entryKind
-	start generationStart // of an entryGeneration
-}
-
-func parseArchiveMark(index uint64, data []byte) (mark archiveMark, isMark bool) {
-	header, payload := splitEntry(data)
-	mark = archiveMark{index: index, kind: header.kind}
-	if header.kind == entryGeneration {
-		start, err := rpc.Decode[generationStart](payload)
-		if err != nil {
-			return mark, false // Applying the entry reports this.
-		}
-		mark.start = *start
-	}
-	return mark, header.kind == entrySuspend || header.kind == entryResume || header.kind == entryGeneration
-}
-
 // applyMark does not maintain UnconfirmedHistory and LogBytes, which only the applied state has.
-func (r *archiveRecord) applyMark(mark archiveMark) {
-	r.IsActive = mark.kind == entryResume
-	r.KeepsPrevious = !r.IsActive && (r.KeepsPrevious || mark.start.KeepsPrevious)
-	r.Generation = max(r.Generation, mark.start.Generation)
+func (r *archiveRecord) applyMark(mark wal.ArchiveMark) {
+	r.IsActive = mark.Kind == wal.EntryResume
+	r.KeepsPrevious = !r.IsActive && (r.KeepsPrevious || mark.Start.KeepsPrevious)
+	r.Generation = max(r.Generation, mark.Start.Generation)
 }
 
 // projectArchiveRecord returns the archiveRecord after the durable entry at index, which must not precede the applied
 // one, and the last entry up to there that needs no archive to be released.
 func (s *session) projectArchiveRecord(index uint64) (record archiveRecord, suspendedIndex uint64) {
 	record = s.applied.Archive
-	for _, mark := range s.log.marks {
-		if mark.index > s.applied.Position.Index && mark.index <= index {
+	for _, mark := range s.log.Marks {
+		if mark.Index > s.applied.Position.Index && mark.Index <= index {
 			if !record.IsActive {
-				suspendedIndex = mark.index - 1
+				suspendedIndex = mark.Index - 1
 			}
 			record.applyMark(mark)
 		}
@@ -80,7 +60,7 @@ func (s *session) projectArchiveRecord(index uint64) (record archiveRecord, susp
 
 // getCommitIndex returns the last entry that is both committed and durable here.
 func (s *session) getCommitIndex() uint64 {
-	return min(s.node.BasicStatus().GetCommit(), s.log.getLast().Index)
+	return min(s.node.BasicStatus().GetCommit(), s.log.GetLast().Index)
 }
 
 // hasReleasedBacklog reports whether any entry could be applied now.
@@ -131,7 +111,7 @@ func (s *session) applyReleasedEntries() {
 func (s *session) queueReleaseNotices() {
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := s.peers[id]
-		released, _ := s.log.getEntryID(min(s.release.index, progress.Next-1))
+		released, _ := s.log.GetEntryID(min(s.release.index, progress.Next-1))
 		if peer == nil || s.config.Peers[id] == nil || progress.Match == 0 || released.Index <= peer.applied {
 			return
 		}
@@ -147,8 +127,8 @@ func (s *session) queueReleaseNotices() {
 
 // receiveReleaseNotice considers notice once its entry is durable.
 func (s *session) receiveReleaseNotice(m *message) {
-	notice := entryID{Term: m.LogTerm, Index: m.Index, Checksum: uint32(m.Commit)}
-	if node := s.node; s.writes.busy && notice.Index > max(s.log.getLast().Index, s.release.awaitedIndex) && notice.Index <= s.last.Index {
+	notice := wal.EntryID{Term: m.LogTerm, Index: m.Index, Checksum: uint32(m.Commit)}
+	if node := s.node; s.writes.busy && notice.Index > max(s.log.GetLast().Index, s.release.awaitedIndex) && notice.Index <= s.last.Index {
 		s.release.awaitedIndex = notice.Index
 		s.enqueueWrite(writeRequest{done: func() {
 			if s.node == node {
@@ -160,15 +140,15 @@ func (s *session) receiveReleaseNotice(m *message) {
 }
 
 // acceptReleaseNotice is safe with a notice of any age and sender, because it names a whole log.
-func (s *session) acceptReleaseNotice(notice entryID) {
+func (s *session) acceptReleaseNotice(notice wal.EntryID) {
 	if s.download != nil || notice.Index <= max(s.release.index, s.applied.Position.Index) || notice.Index > s.getCommitIndex() {
 		return
 	}
 	// The durable log may end with entries that a queued write replaces.
-	if own, _ := s.log.getEntryID(notice.Index); own.Term != notice.Term || s.findTerm(notice.Index) != notice.Term {
+	if own, _ := s.log.GetEntryID(notice.Index); own.Term != notice.Term || s.findTerm(notice.Index) != notice.Term {
 		return
-	} else if !isChecksumCompatible(own.Checksum, notice.Checksum) {
-		s.requestReplay(fmt.Sprintf("the leader has released another entry at %v", position{own.Term, own.Index}))
+	} else if !wal.IsChecksumCompatible(own.Checksum, notice.Checksum) {
+		s.requestReplay(fmt.Sprintf("the leader has released another entry at %v", wal.Position{Term: own.Term, Index: own.Index}))
 		return
 	}
 	s.releaseUpTo(notice.Index)
@@ -188,14 +168,14 @@ const (
 )
 
 // relateEntry compares id with the durable log.
-func (s *session) relateEntry(id entryID) logRelation {
-	own, isKnown := s.log.getEntryID(id.Index)
+func (s *session) relateEntry(id wal.EntryID) logRelation {
+	own, isKnown := s.log.GetEntryID(id.Index)
 	switch applied := s.applied.Position; {
-	case isKnown && own.Term == id.Term && isChecksumCompatible(own.Checksum, id.Checksum):
+	case isKnown && own.Term == id.Term && wal.IsChecksumCompatible(own.Checksum, id.Checksum):
 		return relationContained
 	case id.Index > applied.Index && id.Term >= applied.Term:
 		return relationMissing
-	case !isKnown && id.Index <= applied.Index && id.Term <= applied.Term && !excludesPosition(s.applied.Lineage, position{id.Term, id.Index}):
+	case !isKnown && id.Index <= applied.Index && id.Term <= applied.Term && !excludesPosition(s.applied.Lineage, wal.Position{Term: id.Term, Index: id.Index}):
 		return relationCompacted
 	}
 	return relationConflicting

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -190,7 +192,7 @@ func (s *session) startReplay(head walarchive.Head) {
 
 // hasArchiveHead reports whether the durable log leaves nothing to replay.
 func (s *session) hasArchiveHead(head walarchive.Head) bool {
-	record, _ := s.projectArchiveRecord(s.log.getLast().Index)
+	record, _ := s.projectArchiveRecord(s.log.GetLast().Index)
 	switch {
 	case head.Generation == 0 || head.Generation < max(s.applied.Archive.Generation, s.replay.reportedGeneration):
 		return true
@@ -270,7 +272,7 @@ func (s *session) isUncheckedBeyond(head walarchive.Head) bool {
 }
 
 func (s *session) makeConflictError(head walarchive.Head) error {
-	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, s.applied.Position, position{head.Last.Term, head.Last.Index})
+	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, s.applied.Position, wal.Position{Term: head.Last.Term, Index: head.Last.Index})
 }
 
 // resolveArchiveConflict handles applied entries that the archive's history lacks.
@@ -280,7 +282,7 @@ func (s *session) resolveArchiveConflict(run *replayRun) {
 		return
 	}
 	s.failWithOtherHistory()
-	s.replica.unusable.archiveEnd = position{run.head.Last.Term, run.head.Last.Index}
+	s.replica.unusable.archiveEnd = wal.Position{Term: run.head.Last.Term, Index: run.head.Last.Index}
 }
 
 // replayLog stores and applies the archived entries that follow the applied one.
@@ -307,10 +309,10 @@ func (s *session) replayLog(run *replayRun) {
 				s.resolveArchiveConflict(run)
 				return
 			}
-			header, _ := splitEntry(archived.Data)
-			id = entryID{Term: archived.Term, Index: id.Index + 1, Checksum: header.chainChecksum(id.Checksum)}
+			header, _ := wal.SplitEntry(archived.Data)
+			id = wal.EntryID{Term: archived.Term, Index: id.Index + 1, Checksum: header.ChainChecksum(id.Checksum)}
 			if id.Index > applied.Index && id.Index <= s.getLastReplayedIndex() {
-				entries = append(entries, makeEntry(position{id.Term, id.Index}, archived.Data))
+				entries = append(entries, wal.MakeEntry(wal.Position{Term: id.Term, Index: id.Index}, archived.Data))
 				if len(missing) > 0 || s.relateEntry(id) != relationContained {
 					missing = append(missing, entries[len(entries)-1])
 				}
@@ -377,7 +379,7 @@ func (s *session) replaySnapshot(run *replayRun, logError error) {
 			s.resolveArchiveConflict(run)
 		case applied.Position.Index <= own.Applied.Position.Index:
 			s.finishReplay(run, incomplete)
-		case s.relateEntry(entryID{Term: applied.Position.Term, Index: applied.Position.Index, Checksum: applied.Checksum}) == relationContained:
+		case s.relateEntry(wal.EntryID{Term: applied.Position.Term, Index: applied.Position.Index, Checksum: applied.Checksum}) == relationContained:
 			s.replayOwnLog(run, applied.Position.Index) // Installing the snapshot would discard the acknowledged entries after it.
 		default:
 			s.downloadArchivedSnapshot(run, snapshot)
@@ -406,7 +408,7 @@ func (s *session) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.
 			s.prepareReplayedTerm(d.applied.Position.Term)
 			s.last, s.lineage = d.applied.Position, d.applied.Lineage
 			s.enqueueWrite(writeRequest{install: d, done: func() { s.post(func() { s.continueReplay(run) }) }})
-		case !errors.Is(err, walarchive.ErrDamaged) && (isCorruption(err) || errors.Is(err, ErrStorage)):
+		case !errors.Is(err, walarchive.ErrDamaged) && (storage.IsCorruption(err) || errors.Is(err, storage.ErrStorage)):
 			s.fail(err)
 		default:
 			s.abortDownload()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -17,7 +18,6 @@ import (
 var (
 	// errLeadershipLost fails a command that the next leader may still commit.
 	errLeadershipLost = fmt.Errorf("%w: leadership was lost before the command committed", rpc.ErrUnavailable)
-	errNotOpen        = fmt.Errorf("%w: the replica's storage is not open", rpc.ErrUnavailable)
 )
 
 const reasonOpening = "opening storage"
@@ -164,15 +164,15 @@ func (r *Replica) ShareState() SharedState { return SharedState{r.sharedState.Lo
 // the database is not open.
 func (s SharedState) Read(read func(pebble.Reader) error) error {
 	if s.store == nil {
-		return errNotOpen
+		return storage.ErrNotOpen
 	}
-	return s.store.guard.run(func() error { return read(s.store.db) })
+	return s.store.guard.Run(func() error { return read(s.store.db) })
 }
 
 // Flush makes every entry that was applied before the call durable. It blocks, so the loop must not call it.
 func (s SharedState) Flush() error {
 	if s.store == nil {
-		return errNotOpen
+		return storage.ErrNotOpen
 	}
 	return s.store.flush()
 }
@@ -232,7 +232,7 @@ func (r *Replica) setStatus(status Status) {
 // Stop ends the replica and closes its files. It blocks until disk operations in progress end.
 func (r *Replica) Stop() {
 	r.stopped = true
-	r.finishOverride(errNotOpen)
+	r.finishOverride(storage.ErrNotOpen)
 	if s := r.session; s != nil {
 		r.session, r.releasing = nil, s
 		s.detach()
@@ -260,14 +260,14 @@ func (r *Replica) Close() error {
 
 type unavailableReader struct{}
 
-func (unavailableReader) Get([]byte) ([]byte, io.Closer, error) { return nil, nil, errNotOpen }
+func (unavailableReader) Get([]byte) ([]byte, io.Closer, error) { return nil, nil, storage.ErrNotOpen }
 
 func (unavailableReader) NewIter(*pebble.IterOptions) (*pebble.Iterator, error) {
-	return nil, errNotOpen
+	return nil, storage.ErrNotOpen
 }
 
 func (unavailableReader) NewIterWithContext(context.Context, *pebble.IterOptions) (*pebble.Iterator, error) {
-	return nil, errNotOpen
+	return nil, storage.ErrNotOpen
 }
 
 func (unavailableReader) Close() error { return nil }

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // restartRule keeps a replica whose disk may be old or empty from contradicting its past votes
@@ -30,8 +32,8 @@ type restartRule struct {
 	// silentIDs are the replicas that did not answer the last round that gave no floor.
 	silentIDs []uint64
 	hasFloor  bool
-	floor     position // only decreases
-	atFloor   bool     // only becomes true
+	floor     wal.Position // only decreases
+	atFloor   bool         // only becomes true
 	// fenceTerm, unless it is 0, is the term that each report of the current round follows.
 	fenceTerm uint64
 	// minimumTerm is the highest fenceTerm of any replica. It need not be durable, because the next session joins above it too.
@@ -200,7 +202,7 @@ func (s *session) repeatRound() {
 func (s *session) fencePeers(summary *roundSummary, silentCount int) (isFenced bool) {
 	rule := &s.restart
 	if !summary.hasEntries || s.isMajority(len(summary.lostIDs)+silentCount) && !s.isArchiveComplete(summary) ||
-		rule.hasFloor && summary.highest.Last.compare(rule.floor) >= 0 {
+		rule.hasFloor && summary.highest.Last.Compare(rule.floor) >= 0 {
 		return false
 	}
 	if rule.fenceTerm != 0 {
@@ -238,7 +240,7 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 	rule.queries, rule.lossReason = nil, ""
 	if rule.hasFloor {
 		// The only holder of an uncommitted floor may have lost it since.
-		if s.node != nil && highest.Last.compare(rule.floor) < 0 {
+		if s.node != nil && highest.Last.Compare(rule.floor) < 0 {
 			if highest.PendingOverride != 0 {
 				s.raiseTerm(highest.Term)
 				s.adoptOverride(highest.PendingOverride)
@@ -254,7 +256,7 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 	}
 	rule.hasFloor, rule.floor = true, highest.Last
 	highest.Term = max(highest.Term, s.hardState.Membership.Position.Term) // That of an override is no replica's term yet.
-	s.hardState.Incomplete = s.makeReport().isEmpty() && s.last.compare(rule.floor) < 0
+	s.hardState.Incomplete = s.makeReport().isEmpty() && s.last.Compare(rule.floor) < 0
 	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
 	if mayBeRestored || rule.overridden {
@@ -272,7 +274,7 @@ func (s *session) checkFloor() {
 	if s.restart.awaitsFirstJoin && s.last.Term <= initialTerm {
 		return
 	}
-	if rule := &s.restart; !rule.atFloor && s.last.compare(rule.floor) >= 0 {
+	if rule := &s.restart; !rule.atFloor && s.last.Compare(rule.floor) >= 0 {
 		rule.atFloor, rule.queries, rule.lossReason = true, nil, ""
 		if s.hardState.Incomplete {
 			s.hardState.Incomplete = false
@@ -289,7 +291,7 @@ func (s *session) admitBelowFloor(m *raftpb.Message) bool {
 	case raftpb.MsgTimeoutNow:
 		return false
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return position{m.GetLogTerm(), m.GetIndex()}.compare(s.restart.floor) >= 0
+		return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(s.restart.floor) >= 0
 	default:
 		return true
 	}
@@ -308,7 +310,7 @@ func (s *session) makeReport() *report {
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
 		LogOnly: s.isLogOnly || s.repairing, IsBelowFloor: !s.restart.atFloor, Membership: s.hardState.Membership,
 	}
-	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.getLast().Index)
+	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.GetLast().Index)
 	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)
 	if s.hardState.OverridePending {
 		own.PendingOverride = s.hardState.Override
@@ -321,8 +323,8 @@ func (s *session) commitRejoinEntry(reply func(*report, error)) {
 		reply(nil, s.makeNotLeaderError())
 		return
 	}
-	committed := &report{Term: s.leaderTerm, Last: position{s.leaderTerm, s.last.Index + 1}}
-	s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{reads: []func(error){func(err error) {
+	committed := &report{Term: s.leaderTerm, Last: wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}}
+	s.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{reads: []func(error){func(err error) {
 		committed.KnownOverride, committed.Applied = s.hardState.Override, s.applied
 		committed.Membership = s.hardState.Membership
 		reply(committed, err)
@@ -337,7 +339,7 @@ func (s *session) makeOverrideNumber() uint64 {
 
 // adoptOverride records an override durably, before any later vote or acknowledgment is sent.
 // Every message carries the number, so a leader that depends on the overridden replica, directly
-// or not, learns it and commits an entryOverride before it serves.
+// or not, learns it and commits an wal.EntryOverride before it serves.
 func (s *session) adoptOverride(number uint64) {
 	if number > s.hardState.Override {
 		s.hardState.Override = number
@@ -352,7 +354,7 @@ func (s *session) proposeOverride() {
 	}
 	a := s.archiver
 	a.phase, a.requiredIndex, a.waitTicks, a.objection = phaseLocating, s.last.Index, 0, ""
-	if s.proposeEntry(binary.AppendUvarint(startEntry(nil, entryOverride), s.hardState.Override), &pendingEntry{}) {
+	if s.proposeEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), s.hardState.Override), &pendingEntry{}) {
 		s.proposals.proposedOverride = s.hardState.Override
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
 // Compaction never reads most old tables again, so damage could collect on all replicas unnoticed.
@@ -28,7 +30,7 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 	s.scrubFileNames()
 	var table pebble.SSTableInfo
 	s.runWork(func() error {
-		err := state.guard.run(func() error {
+		err := state.guard.Run(func() error {
 			tables, err := listTables(state.db)
 			if len(tables) == 0 {
 				return err
@@ -40,11 +42,11 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 			table = tables[index]
 			return checkTable(state.options, state.path, table)
 		})
-		if isCorruption(err) {
+		if storage.IsCorruption(err) {
 			return err
 		}
 		// A snapshot may have replaced the database, or a compaction the table.
-		if err != nil && !errors.Is(err, errNotOpen) && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, storage.ErrNotOpen) && !errors.Is(err, fs.ErrNotExist) {
 			s.config.Logger.Error("scrubbing the state database failed", "error", err)
 		}
 		return nil

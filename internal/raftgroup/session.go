@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 const (
@@ -36,16 +38,16 @@ type session struct {
 	failedFetchCount int  // of that repair
 	detached         bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that closeFiles can wait for it.
-	guard workGuard
+	guard storage.Guard
 	fence *fence
 	disk  *disk
 	state *stateStore
-	log   *logStore
+	log   *wal.Log
 
 	node      *raft.RawNode // nil until the restart rule lets the replica join
-	hardState hardState     // may be ahead of the disk; nothing that depends on it is sent until it is not
+	hardState wal.HardState // may be ahead of the disk; nothing that depends on it is sent until it is not
 	// last is the end of the log, including entries that are not yet durable.
-	last    position
+	last    wal.Position
 	lineage lineage // of the log up to last
 	applied appliedRecord
 
@@ -98,11 +100,11 @@ func (r *Replica) openSession() {
 	}, func() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
 		r.sharedState.Store(s.state)
-		if damage := s.disk.writer.discardedDamage; contents.hardState.IsCut {
+		if damage := s.disk.writer.DiscardedDamage; contents.hardState.IsCut {
 			damage = cmp.Or(damage, errors.New("an earlier start has cut the log"))
 			r.discardedDamage.Store(&damage)
 		}
-		s.hardState, s.last = contents.hardState, contents.log.getLast()
+		s.hardState, s.last = contents.hardState, contents.log.GetLast()
 		// A log that is known to lack applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
 		s.hardState.Incomplete = s.hardState.Incomplete || s.last.Index < r.appliedBeforeDeletion
 		r.appliedBeforeDeletion = 0
@@ -128,7 +130,7 @@ func (s *session) startStateMachine() {
 	s.config.Logger.Warn("repairing external state", "error", err)
 	s.replica.finishOverride(makeOverrideError(err.Error()))
 	external.FetchExternal(raft.None, s.state.db, func(err error) {
-		if isCorruption(err) || isTransient(err) {
+		if storage.IsCorruption(err) || storage.IsTransient(err) {
 			s.fail(err)
 		} else if err != nil {
 			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
@@ -188,7 +190,7 @@ func (s *session) run(event func()) {
 
 func (s *session) convertPanic(value any) error {
 	err, ok := value.(error)
-	if ok && (isCorruption(err) || isTransient(err)) {
+	if ok && (storage.IsCorruption(err) || storage.IsTransient(err)) {
 		return err // Raft panics with the errors of its Storage.
 	}
 	s.config.Logger.Error("recovered from a panic", "panic", value, "stack", string(debug.Stack()))
@@ -205,7 +207,7 @@ func (s *session) after(delay time.Duration, event func()) {
 // runWork runs work off the loop, and then done on it. An error from work fails the session.
 func (s *session) runWork(work func() error, done func()) {
 	var err error
-	s.runUnguardedWork(func() { err = s.guard.run(work) }, func() {
+	s.runUnguardedWork(func() { err = s.guard.Run(work) }, func() {
 		if err != nil {
 			s.fail(err)
 		} else {
@@ -238,7 +240,7 @@ func (s *session) computeStatus() Status {
 	if s.opened {
 		status.Voters = s.getVoterStatus()
 	}
-	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.compare(s.restart.floor) >= 0
+	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.Compare(s.restart.floor) >= 0
 	switch {
 	case s.isLogOnly:
 		status.Reason = "halted: " + s.replica.haltCause.Error()
@@ -284,7 +286,7 @@ func (s *session) detach() {
 
 // closeFiles closes the files of a detached session. It may block, and may be called repeatedly.
 func (s *session) closeFiles() {
-	s.guard.close(func() {
+	s.guard.Close(func() {
 		for _, e := range s.exports {
 			e.close()
 		}
@@ -292,29 +294,4 @@ func (s *session) closeFiles() {
 			s.config.Logger.Warn("closing storage", "error", err)
 		}
 	})
-}
-
-// workGuard lets work off the loop use a resource that another goroutine may close.
-type workGuard struct {
-	mutex  sync.RWMutex
-	closed bool
-}
-
-func (g *workGuard) run(work func() error) error {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	if g.closed {
-		return errNotOpen
-	}
-	return work()
-}
-
-// close waits for work in progress, refuses later work, and calls release the first time.
-func (g *workGuard) close(release func()) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !g.closed {
-		g.closed = true
-		release()
-	}
 }

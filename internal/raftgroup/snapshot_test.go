@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -92,7 +94,7 @@ func TestExternalState(t *testing.T) {
 			member.restartWithDisk(member.Disk)
 		}, 2},
 		"is discarded and fetched before a snapshot is installed": {func(_ *testGroup, member *testMember, _ *externalCounter) {
-			member.replica.Halt(ErrCorrupt)
+			member.replica.Halt(storage.ErrCorrupt)
 		}, 2},
 	}
 	for name, test := range tests {
@@ -236,11 +238,11 @@ func TestLogStaysBoundedWithADeadFollower(t *testing.T) {
 }
 
 func TestDamagedEntryInTransitIsDropped(t *testing.T) {
-	data := finishEntry(binary.AppendUvarint(startEntry(nil, entryOverride), 7), 0)
+	data := wal.FinishEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), 7), 0)
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		_, err := decodeMessage(&message{Entries: []wireEntry{{1, data}}}, address{})
-		requireErrorIs(t, err, ErrCorrupt)
+		requireErrorIs(t, err, storage.ErrCorrupt)
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
 // A state database can be damaged long before a read finds out, and meanwhile another disk may be lost. The log of the
@@ -21,14 +22,14 @@ func (r *Replica) openLogOnly() {
 	// The external state may not be open, so no flush synchronizes it. Load finds out if it is behind.
 	s.disk.config = new(r.config)
 	s.disk.config.StateMachine = nil
-	var log *logStore
+	var log *wal.Log
 	s.runWork(func() (err error) {
 		log, err = s.disk.openLogOnly()
 		return err
 	}, func() {
 		// The flushed state covered the base of the log, so that is committed.
-		s.log, s.last, s.applied.Position = log, log.getLast(), log.base
-		s.hardState = s.disk.writer.hardState
+		s.log, s.last, s.applied.Position = log, log.GetLast(), log.Base
+		s.hardState = s.disk.writer.HardState
 		s.hardState.Term = max(s.hardState.Term, s.last.Term)
 		s.applyMembership()
 		r.haltedReport = s.makeReport()
@@ -64,7 +65,7 @@ func (s *session) findStateSource() {
 func (s *session) canContinueFrom(applied *appliedRecord) bool {
 	p := applied.Position
 	term, err := s.log.Term(p.Index)
-	isContinued := err == nil && term == p.Term || p.compare(s.last) > 0
+	isContinued := err == nil && term == p.Term || p.Compare(s.last) > 0
 	return isContinued && !(&report{Applied: *applied}).supersedes(s.makeReport())
 }
 

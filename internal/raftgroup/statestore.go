@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
@@ -25,7 +27,7 @@ type stateStore struct {
 	fence      *fence
 	pacer      *compactionPacer
 	// guard covers the uses of db off the loop.
-	guard workGuard
+	guard storage.Guard
 }
 
 func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
@@ -62,9 +64,9 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.Logger = pebbleLogger{config.Logger, fence}
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: func(err error) { fence.activate(fmt.Errorf("%w: %w", ErrStorage, err)) },
+		BackgroundError: func(err error) { fence.activate(fmt.Errorf("%w: %w", storage.ErrStorage, err)) },
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			fence.activate(fmt.Errorf("%w: %s: %w", errStateCorrupt, info.Path, info.Details))
+			fence.activate(fmt.Errorf("%w: %s: %w", storage.ErrStateCorrupt, info.Path, info.Details))
 		},
 	}
 	if external, ok := config.StateMachine.(ExternalState); ok {
@@ -73,7 +75,7 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 		options.EventListener.TableCreated = func(info pebble.TableCreateInfo) {
 			if info.Reason == "flushing" && fence.getError() == nil {
 				if err := external.SyncExternal(); err != nil {
-					fence.activate(fmt.Errorf("%w: synchronizing external state: %w", ErrStorage, err))
+					fence.activate(fmt.Errorf("%w: synchronizing external state: %w", storage.ErrStorage, err))
 				}
 			}
 		}
@@ -105,9 +107,9 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		return nil, fenceErr
 	}
 	if err != nil {
-		if !isTransient(err) || errors.Is(err, fs.ErrNotExist) {
+		if !storage.IsTransient(err) || errors.Is(err, fs.ErrNotExist) {
 			// Pebble does not mark every missing or unparsable file as corruption.
-			return nil, fmt.Errorf("%w: opening %s: %w", errStateCorrupt, path, err)
+			return nil, fmt.Errorf("%w: opening %s: %w", storage.ErrStateCorrupt, path, err)
 		}
 		return nil, err
 	}
@@ -123,12 +125,12 @@ func (s *stateStore) flush() error {
 	if s.buffer == nil {
 		return s.flushMemtable()
 	}
-	return s.guard.run(s.flushBuffer)
+	return s.guard.Run(s.flushBuffer)
 }
 
 // flushMemtable makes the calls of writeBatch durable.
 func (s *stateStore) flushMemtable() error {
-	return s.guard.run(func() error { return errors.Join(s.db.Flush(), s.fence.getError()) })
+	return s.guard.Run(func() error { return errors.Join(s.db.Flush(), s.fence.getError()) })
 }
 
 // flushBuffer gives db all applied entries. It requires the guard.
@@ -137,7 +139,7 @@ func (s *stateStore) flushBuffer() error {
 		return nil
 	}
 	if err := s.buffer.Flush(); err != nil {
-		s.fence.activate(fmt.Errorf("%w: %w", ErrStorage, err)) // The buffer accepts no further flush.
+		s.fence.activate(fmt.Errorf("%w: %w", storage.ErrStorage, err)) // The buffer accepts no further flush.
 	}
 	return s.fence.getError() // Behind an active fence, the files of a flush are incomplete.
 }
@@ -158,7 +160,7 @@ func (s *stateStore) takeSnapshot() (*pebble.Snapshot, appliedRecord, error) {
 
 // readFlushedRecord returns the applied record that a crash would leave.
 func (s *stateStore) readFlushedRecord() (record appliedRecord, err error) {
-	err = s.guard.run(func() error {
+	err = s.guard.Run(func() error {
 		record, err = s.readAppliedRecord(s.db, true)
 		return err
 	})
@@ -173,7 +175,7 @@ func (s *stateStore) readAppliedRecord(reader pebble.Reader, skipsMemtables bool
 		return appliedRecord{}, err
 	}
 	// Every replica starts from the same empty snapshot.
-	record := &appliedRecord{Group: s.group, Position: position{Term: 1, Index: 1}}
+	record := &appliedRecord{Group: s.group, Position: wal.Position{Term: 1, Index: 1}}
 	if iterator.First() {
 		record, err = rpc.Decode[appliedRecord](iterator.Value())
 	}
@@ -185,6 +187,6 @@ func (s *stateStore) readAppliedRecord(reader pebble.Reader, skipsMemtables bool
 
 func (s *stateStore) close() (err error) {
 	s.pacer.stop()
-	s.guard.close(func() { err = s.db.Close() })
+	s.guard.Close(func() { err = s.db.Close() })
 	return err
 }

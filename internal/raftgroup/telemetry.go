@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/raft/v3"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
 type metrics struct {
@@ -65,5 +67,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.fence.activate(fmt.Errorf("%w: %s", ErrStorage, fmt.Sprintf(format, arguments...)))
+	l.fence.activate(fmt.Errorf("%w: %s", storage.ErrStorage, fmt.Sprintf(format, arguments...)))
 }

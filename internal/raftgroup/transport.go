@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -55,7 +57,7 @@ func (r *Replica) handleFence(request *fenceRequest, reply func(*report, error))
 		s.raiseTerm(request.Term)
 		reply(s.makeReport(), nil)
 	}, func(err error) {
-		if r.haltedReport != nil && errors.Is(err, errNotOpen) {
+		if r.haltedReport != nil && errors.Is(err, storage.ErrNotOpen) {
 			reply(r.haltedReport, nil) // Its next session joins above every term by itself.
 			return
 		}
@@ -69,13 +71,13 @@ func (r *Replica) dispatch(source address, handle func(*session), refuse func(er
 		if err := r.checkAddress(source); err != nil {
 			refuse(err)
 		} else if s := r.session; s == nil || !s.opened {
-			refuse(errNotOpen)
+			refuse(storage.ErrNotOpen)
 		} else {
 			if source.Membership != nil && *source.Membership != s.hardState.Membership {
 				s.run(func() { s.adoptMembership(*source.Membership) })
 			}
 			if s.detached {
-				refuse(errNotOpen)
+				refuse(storage.ErrNotOpen)
 			}
 			s.run(func() { handle(s) })
 		}
@@ -238,16 +240,10 @@ func decodeMessage(m *message, source address) (*raftpb.Message, error) {
 		Index: &m.Index, Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
 	}
 	for i, entry := range m.Entries {
-		if _, _, err := parseEntry(entry.Data); err != nil {
+		if _, _, err := wal.ParseEntry(entry.Data); err != nil {
 			return nil, err
 		}
-		decoded.Entries = append(decoded.Entries, makeEntry(position{entry.Term, m.Index + 1 + uint64(i)}, entry.Data))
+		decoded.Entries = append(decoded.Entries, wal.MakeEntry(wal.Position{Term: entry.Term, Index: m.Index + 1 + uint64(i)}, entry.Data))
 	}
 	return decoded, nil
 }
-
-func makeEntry(p position, data []byte) *raftpb.Entry {
-	return &raftpb.Entry{Term: &p.Term, Index: &p.Index, Data: data}
-}
-
-func getPosition(entry *raftpb.Entry) position { return position{entry.GetTerm(), entry.GetIndex()} }

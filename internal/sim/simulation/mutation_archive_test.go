@@ -25,7 +25,7 @@ func listArchiveMutations() []mutation {
 		{"no replay at the start", "raftgroup/replay.go", "if s.config.Archive == nil || summary.highest", "if true || summary.highest", raftTests, "TestGroupReturnsFromItsArchive", "timeout of"},
 		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "lacks a committed command"},
 		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "lacks a committed command"},
-		{"checksums of entries ignored", "raftgroup/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
+		{"checksums of entries ignored", "raftgroup/wal/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
 		{"no suspension", "raftgroup/archiver.go", "(hasFailed || s.config.Archive == nil)", "hasFailed && false", raftTests, "TestFailedArchiveDelays", "timeout of"},
 		{"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "", raftTests, "TestArchiveBecomesComplete", "timeout of"},
 		{
@@ -41,6 +41,6 @@ func listArchiveMutations() []mutation {
 			"s.replica.getTargetCount()", raftTests, "TestChangeWaitsUntilAllNewVoters", "expected 3",
 		},
 		{"removed replica gets a vote", "raftgroup/membership.go", "|| s.isVoter(m.GetFrom())", "|| true", raftTests, "TestRemovedReplicaGetsNoVote", "has voted"},
-		{"campaign before the log is durable", "raftgroup/election.go", "case s.last == s.log.getLast():", "case true:", raftTests, "TestLeaderWithASlowDiskLinks", "chained checksum"},
+		{"campaign before the log is durable", "raftgroup/election.go", "case s.last == s.log.GetLast():", "case true:", raftTests, "TestLeaderWithASlowDiskLinks", "chained checksum"},
 	}
 }

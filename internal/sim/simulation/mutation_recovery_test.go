@@ -10,7 +10,7 @@ func listRecoveryMutations() []mutation {
 			".", "TestMajorityOfErased", "leads without an override",
 		},
 		{
-			"override not stored", "raftgroup/logrecord.go", "flags |= flagOverridePending", "flags |= 0",
+			"override not stored", "raftgroup/wal/record.go", "flags |= flagOverridePending", "flags |= 0",
 			raftTests, "TestDiskFromBeforeRestore", "timeout of",
 		},
 		{"shard's position unchecked", "shard/history.go", "own.Next)) > 0:", "own.Next)) > 0 && false:", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
@@ -28,7 +28,7 @@ func listRecoveryMutations() []mutation {
 		},
 		{"order from before an override finalized", "shard/state/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
 		{
-			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)", "false",
+			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)", "false",
 			".", "TestSeeds", " violated",
 		},
 	}

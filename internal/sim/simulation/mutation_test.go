@@ -68,11 +68,11 @@ func listMutations() []mutation {
 			raftTests, "TestStaleMatchIndex", "applied its uncommitted tail|until all replicas are ready and equal",
 		},
 		{
-			"floor never lowered", "raftgroup/restart.go", "highest.Last.compare(rule.floor) < 0", "false",
+			"floor never lowered", "raftgroup/restart.go", "highest.Last.Compare(rule.floor) < 0", "false",
 			raftTests, "TestFloorIsLowered", "timeout of",
 		},
 		{
-			"votes below the floor", "raftgroup/restart.go", "return position{m.GetLogTerm(), m.GetIndex()}.compare(s.restart.floor) >= 0", "return true",
+			"votes below the floor", "raftgroup/restart.go", "return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(s.restart.floor) >= 0", "return true",
 			raftTests, "TestReplicaBelowItsFloor", "lacks a committed command",
 		},
 		{
@@ -84,7 +84,7 @@ func listMutations() []mutation {
 			raftTests, "TestSnapshotIsNotMixed", "has commands",
 		},
 		{
-			"missing Raft fsync", "raftgroup/logwriter.go", "return w.file.SyncData()", "return nil", ".", "TestSeeds", "I[157] violated",
+			"missing Raft fsync", "raftgroup/wal/writer.go", "return w.file.SyncData()", "return nil", ".", "TestSeeds", "I[157] violated",
 		},
 	}
 }

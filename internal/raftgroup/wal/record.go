@@ -1,4 +1,4 @@
-package raftgroup
+package wal
 
 import (
 	"encoding/binary"
@@ -7,14 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 // A log record is the length of its body (4 bytes), the body's CRC-32C (4) and the body: a kind
 // (1), three numbers (8 each) and data. Integers are little-endian.
 const (
-	recordPrefixBytes = 8
-	recordHeaderBytes = recordPrefixBytes + 1 + 3*8
+	RecordPrefixBytes = 8
+	recordHeaderBytes = RecordPrefixBytes + 1 + 3*8
 )
 
 type recordKind byte
@@ -31,8 +32,8 @@ type logRecord struct {
 	data    []byte
 }
 
-// hardState is what a replica must remember besides its entries.
-type hardState struct {
+// HardState is what a replica must remember besides its entries.
+type HardState struct {
 	Term, Vote uint64
 	// Override is the number of the latest known operator override, or 0.
 	Override uint64
@@ -43,7 +44,7 @@ type hardState struct {
 	// IsCut means that a start has discarded damaged records, and that the replica has not been ready since.
 	IsCut bool
 	// Membership is the newest that any replica is known to have applied.
-	Membership membership
+	Membership Membership
 }
 
 const (
@@ -52,7 +53,7 @@ const (
 	flagCut
 )
 
-func (h *hardState) encodeRecord() logRecord {
+func (h *HardState) encodeRecord() logRecord {
 	record := logRecord{kind: recordHardState, numbers: [3]uint64{h.Term, h.Vote, h.Override}}
 	var flags byte
 	if h.Incomplete {
@@ -64,7 +65,7 @@ func (h *hardState) encodeRecord() logRecord {
 	if h.IsCut {
 		flags |= flagCut
 	}
-	if h.Membership != (membership{}) {
+	if h.Membership != (Membership{}) {
 		record.data = append([]byte{flags}, rpc.Encode(&h.Membership)...)
 	} else if flags != 0 {
 		record.data = []byte{flags}
@@ -72,8 +73,8 @@ func (h *hardState) encodeRecord() logRecord {
 	return record
 }
 
-func (r *logRecord) decodeHardState() (state hardState, err error) {
-	state = hardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2]}
+func (r *logRecord) decodeHardState() (state HardState, err error) {
+	state = HardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2]}
 	if len(r.data) > 0 {
 		state.Incomplete, state.OverridePending = r.data[0]&flagIncomplete != 0, r.data[0]&flagOverridePending != 0
 		state.IsCut = r.data[0]&flagCut != 0
@@ -84,16 +85,16 @@ func (r *logRecord) decodeHardState() (state hardState, err error) {
 	return state, err
 }
 
-// segment is one file of the log: a recordSegment, a recordHardState and any further records.
+// Segment is one file of the log: a recordSegment, a recordHardState and any further records.
 // An entry record replaces all earlier entries with the same or a higher index.
-type segment struct {
-	number uint64
-	// previous was the end of the log when the segment was started.
-	previous position
+type Segment struct {
+	Number uint64
+	// Previous was the end of the log when the segment was started.
+	Previous Position
 	// reset means that a snapshot at previous replaced all earlier entries.
 	reset bool
 	file  vfs.File // for reading
-	size  int64    // up to the last entry; belongs to the loop
+	Size  int64    // up to the last entry; belongs to the loop
 }
 
 func appendRecord(dst []byte, record logRecord) []byte {
@@ -103,9 +104,9 @@ func appendRecord(dst []byte, record logRecord) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, number)
 	}
 	dst = append(dst, record.data...)
-	body := dst[start+recordPrefixBytes:]
+	body := dst[start+RecordPrefixBytes:]
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(body)))
-	binary.LittleEndian.PutUint32(dst[start+4:], computeChecksum(body))
+	binary.LittleEndian.PutUint32(dst[start+4:], ComputeChecksum(body))
 	return dst
 }
 
@@ -114,28 +115,28 @@ func parseRecord(encoded []byte) (record logRecord, size int) {
 	if len(encoded) < recordHeaderBytes {
 		return record, 0
 	}
-	end := recordPrefixBytes + uint64(binary.LittleEndian.Uint32(encoded))
+	end := RecordPrefixBytes + uint64(binary.LittleEndian.Uint32(encoded))
 	if end < recordHeaderBytes || end > uint64(len(encoded)) ||
-		binary.LittleEndian.Uint32(encoded[4:]) != computeChecksum(encoded[recordPrefixBytes:end]) {
+		binary.LittleEndian.Uint32(encoded[4:]) != ComputeChecksum(encoded[RecordPrefixBytes:end]) {
 		return record, 0
 	}
-	record = logRecord{kind: recordKind(encoded[recordPrefixBytes]), data: encoded[recordHeaderBytes:end:end]}
+	record = logRecord{kind: recordKind(encoded[RecordPrefixBytes]), data: encoded[recordHeaderBytes:end:end]}
 	for i := range record.numbers {
-		record.numbers[i] = binary.LittleEndian.Uint64(encoded[recordPrefixBytes+1+8*i:])
+		record.numbers[i] = binary.LittleEndian.Uint64(encoded[RecordPrefixBytes+1+8*i:])
 	}
 	return record, int(end)
 }
 
-func (r *logRecord) getPosition() position { return position{r.numbers[0], r.numbers[1]} }
+func (r *logRecord) getPosition() Position { return Position{r.numbers[0], r.numbers[1]} }
 
-func (s *segment) readEntry(offset int64, size int) (*raftpb.Entry, error) {
+func (s *Segment) readEntry(offset int64, size int) (*raftpb.Entry, error) {
 	encoded := make([]byte, size)
 	if _, err := s.file.ReadAt(encoded, offset); err != nil {
-		return nil, fmt.Errorf("%w: log segment %d, offset %d: %w", ErrStorage, s.number, offset, classifyReadError(err))
+		return nil, fmt.Errorf("%w: log segment %d, offset %d: %w", storage.ErrStorage, s.Number, offset, storage.ClassifyReadError(err))
 	}
 	record, parsedSize := parseRecord(encoded)
 	if parsedSize != size {
-		return nil, fmt.Errorf("%w: log segment %d fails its checksum at offset %d", ErrCorrupt, s.number, offset)
+		return nil, fmt.Errorf("%w: log segment %d fails its checksum at offset %d", storage.ErrCorrupt, s.Number, offset)
 	}
-	return makeEntry(record.getPosition(), record.data), nil
+	return MakeEntry(record.getPosition(), record.data), nil
 }

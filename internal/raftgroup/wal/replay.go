@@ -1,9 +1,8 @@
-package raftgroup
+package wal
 
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,53 +10,54 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
-// replay reads the log's files and prepares w to continue the last one.
-func (w *logWriter) replay() (*logStore, error) {
+// Replay reads the log's files and prepares w to continue the last one.
+func (w *Writer) Replay() (*Log, error) {
 	numbers, err := w.listSegments()
 	if err != nil {
 		return nil, err
 	}
-	log := &logStore{}
+	log := &Log{}
 	var tail []byte
 	for i, number := range numbers {
-		contents, err := readFile(w.fs, w.getSegmentPath(number))
+		contents, err := storage.ReadFile(w.fs, w.GetSegmentPath(number))
 		if err != nil {
 			return nil, err
 		}
 		validBytes, err := w.replaySegment(log, number, contents)
 		if validBytes < len(contents) && !isTornWrite(contents, findInvalidRecord(contents)) {
-			w.recordCut(fmt.Errorf("%s fails its checksum at offset %d", w.getSegmentPath(number), validBytes))
+			w.RecordCut(fmt.Errorf("%s fails its checksum at offset %d", w.GetSegmentPath(number), validBytes))
 		}
 		switch {
 		case err != nil:
-			return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, w.getSegmentPath(number), err)
+			return nil, fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, w.GetSegmentPath(number), err)
 		case i < len(numbers)-1 && (validBytes < len(contents) || validBytes == 0):
-			return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, w.getSegmentPath(number), validBytes)
+			return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", storage.ErrCorrupt, w.GetSegmentPath(number), validBytes)
 		case validBytes > 0:
 			// Damage in the last file is a torn write, or else leaves an old disk, which is safe too.
 			tail = contents[:validBytes]
 		default:
 			// The next replay would take a file without a header for the end of the log, and delete any newer
 			// segments with lower numbers. rewriteTail or startSegment synchronizes the directory.
-			if err := w.fs.Remove(w.getSegmentPath(number)); err != nil {
+			if err := w.fs.Remove(w.GetSegmentPath(number)); err != nil {
 				return nil, err
 			}
 		}
 	}
 	if tail == nil {
-		w.active = &segment{}
+		w.active = &Segment{}
 		return log, nil
 	}
-	w.active, w.last = log.segments[len(log.segments)-1], log.getLast()
-	if w.discardedDamage != nil {
-		tail = appendRecord(tail, w.hardState.encodeRecord())
+	w.active, w.last = log.Segments[len(log.Segments)-1], log.GetLast()
+	if w.DiscardedDamage != nil {
+		tail = appendRecord(tail, w.HardState.encodeRecord())
 	}
 	if err := w.rewriteTail(tail); err != nil {
 		return nil, err
 	}
-	for _, s := range log.segments {
+	for _, s := range log.Segments {
 		if err := w.openForReading(s); err != nil {
 			return nil, err
 		}
@@ -65,11 +65,11 @@ func (w *logWriter) replay() (*logStore, error) {
 	return log, nil
 }
 
-// recordCut makes the next hardState record say that damaged data was discarded.
-func (w *logWriter) recordCut(damage error) { w.discardedDamage, w.hardState.IsCut = damage, true }
+// RecordCut makes the next HardState record say that damaged data was discarded.
+func (w *Writer) RecordCut(damage error) { w.DiscardedDamage, w.HardState.IsCut = damage, true }
 
 // listSegments returns the last consecutive segment numbers, and sets obsoleteNumbers to the others.
-func (w *logWriter) listSegments() (numbers []uint64, err error) {
+func (w *Writer) listSegments() (numbers []uint64, err error) {
 	names, err := w.fs.List(w.directory)
 	if err != nil {
 		return nil, err
@@ -89,7 +89,7 @@ func (w *logWriter) listSegments() (numbers []uint64, err error) {
 }
 
 // replaySegment adds the undamaged records at the start of contents to log, and returns their size.
-func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte) (offset int, err error) {
+func (w *Writer) replaySegment(log *Log, number uint64, contents []byte) (offset int, err error) {
 	header, offset := parseRecord(contents)
 	if offset == 0 {
 		return 0, nil
@@ -97,24 +97,24 @@ func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte)
 	if second, _ := parseRecord(contents[offset:]); second.kind != recordHardState {
 		return 0, nil
 	}
-	s := &segment{number: number, previous: header.getPosition(), reset: header.numbers[2] != 0}
-	if header.kind != recordSegment || !s.reset && len(log.segments) > 0 && s.previous != log.getLast() {
-		return 0, fmt.Errorf("segment continues from %v, but the log ends at %v", s.previous, log.getLast())
+	s := &Segment{Number: number, Previous: header.getPosition(), reset: header.numbers[2] != 0}
+	if header.kind != recordSegment || !s.reset && len(log.Segments) > 0 && s.Previous != log.GetLast() {
+		return 0, fmt.Errorf("segment continues from %v, but the log ends at %v", s.Previous, log.GetLast())
 	}
-	log.applyChange(logChange{location: entryLocation{segment: s, size: offset}})
+	log.applyChange(Change{location: entryLocation{segment: s, size: offset}})
 	for {
 		record, size := parseRecord(contents[offset:])
 		switch p := record.getPosition(); {
 		case size == 0:
 			return offset, nil
 		case record.kind == recordHardState:
-			if w.hardState, err = record.decodeHardState(); err != nil {
+			if w.HardState, err = record.decodeHardState(); err != nil {
 				return 0, err
 			}
-		case record.kind == recordEntry && p.Index > 0 && p.Index-1 <= log.getLast().Index:
-			log.applyChange(logChange{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}, record.data})
+		case record.kind == recordEntry && p.Index > 0 && p.Index-1 <= log.GetLast().Index:
+			log.applyChange(Change{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}, record.data})
 		default:
-			return 0, fmt.Errorf("record of kind %d for %v follows %v", record.kind, p, log.getLast())
+			return 0, fmt.Errorf("record of kind %d for %v follows %v", record.kind, p, log.GetLast())
 		}
 		offset += size
 	}
@@ -123,28 +123,18 @@ func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte)
 // rewriteTail replaces the last segment with a synchronized copy of its valid part. After a failed
 // fsync the page cache may hold data that no later fsync of the same file would write. A crash
 // before the rename leaves the old file.
-func (w *logWriter) rewriteTail(contents []byte) (err error) {
+func (w *Writer) rewriteTail(contents []byte) (err error) {
 	temporaryPath := w.fs.PathJoin(w.directory, "tail.tmp")
 	if w.file, err = w.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	w.buffer = contents
-	err = w.sync()
+	err = w.Sync()
 	if w.buffer = nil; err != nil {
 		return errors.Join(err, w.fs.Remove(temporaryPath))
 	}
-	if err := w.fs.Rename(temporaryPath, w.getSegmentPath(w.active.number)); err != nil {
+	if err := w.fs.Rename(temporaryPath, w.GetSegmentPath(w.active.Number)); err != nil {
 		return err
 	}
 	return durablefile.SyncDirectory(w.fs, w.directory)
-}
-
-func readFile(fs vfs.FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	contents, err := io.ReadAll(file)
-	return contents, classifyReadError(err)
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package wal
 
 import (
 	"bytes"
@@ -6,14 +6,14 @@ import (
 )
 
 func FuzzParseEntry(f *testing.F) {
-	f.Add(appendCommand(appendCommand(nil, []byte("first")), nil))
+	f.Add(AppendCommand(AppendCommand(nil, []byte("first")), nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		kind, parsed, err := parseEntry(finishEntry(append(startEntry(nil, entryCommands), payload...), 1))
-		if err != nil || kind != entryCommands || !bytes.Equal(parsed, payload) {
+		kind, parsed, err := ParseEntry(FinishEntry(append(StartEntry(nil, EntryCommands), payload...), 1))
+		if err != nil || kind != EntryCommands || !bytes.Equal(parsed, payload) {
 			t.Fatalf("parsed kind %d, payload %x, error %v", kind, parsed, err)
 		}
-		_, _, _ = parseEntry(payload)
-		if command, rest, err := cutCommand(payload); err == nil && !bytes.HasSuffix(payload, append(command, rest...)) {
+		_, _, _ = ParseEntry(payload)
+		if command, rest, err := CutCommand(payload); err == nil && !bytes.HasSuffix(payload, append(command, rest...)) {
 			t.Fatalf("command %x and rest %x are not the end of %x", command, rest, payload)
 		}
 	})
@@ -36,13 +36,13 @@ func FuzzReplaySegment(f *testing.F) {
 		for ; len(fields) >= 3; fields = fields[3:] {
 			contents = appendRecord(contents, logRecord{kind: recordKind(fields[0]), numbers: [3]uint64{uint64(fields[1]), uint64(fields[2])}})
 		}
-		var log logStore
-		if _, err := new(logWriter).replaySegment(&log, 1, contents); err != nil {
+		var log Log
+		if _, err := new(Writer).replaySegment(&log, 1, contents); err != nil {
 			return
 		}
 		for i, location := range log.entries {
 			record, _ := parseRecord(contents[location.offset:])
-			if expected := (position{location.term, log.base.Index + 1 + uint64(i)}); record.getPosition() != expected {
+			if expected := (Position{location.term, log.Base.Index + 1 + uint64(i)}); record.getPosition() != expected {
 				t.Fatalf("the index locates %v at the record of %v", expected, record.getPosition())
 			}
 		}

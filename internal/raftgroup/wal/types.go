@@ -1,0 +1,37 @@
+package wal
+
+import (
+	"cmp"
+	"fmt"
+)
+
+//go:generate go tool msgp -file types.go -o types_gen.go -io=false -tests=false
+//msgp:vartuple Position Membership GenerationStart
+
+// Position identifies a log entry.
+type Position struct {
+	Term  uint64
+	Index uint64
+}
+
+// Compare orders the ends of two logs by how up to date they are (Raft paper, Section 5.4.1).
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+func (p Position) String() string { return fmt.Sprintf("(term %d, index %d)", p.Term, p.Index) }
+
+// Membership says which replicas vote. Its zero value is unknown.
+type Membership struct {
+	// Position is that of the EntryMembership. An override that replaces the voters uses index 0 of a new history's term.
+	Position   Position
+	VoterCount int
+	// IsGrowing means that the next membership may add a voter.
+	IsGrowing bool
+}
+
+// GenerationStart is the payload of an EntryGeneration.
+type GenerationStart struct {
+	Generation    uint64
+	KeepsPrevious bool
+}
