@@ -38,7 +38,7 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 		applied.Archive.UnconfirmedHistory = entry.GetTerm()
 	}
 	applied.Archive.LogBytes += uint64(len(entry.GetData()) + archiveEntryOverheadBytes)
-	err = s.state.update(&applied, func(batch *pebble.Batch) (err error) {
+	err = s.state.updateState(&applied, func(batch *pebble.Batch) (err error) {
 		switch kind {
 		case wal.EntryEmpty:
 		case wal.EntryCommands:

@@ -116,7 +116,7 @@ func (s *session) uploadSnapshot() {
 	state := s.state
 	var snapshot *walarchive.Snapshot
 	s.callSnapshotStore(func(ctx context.Context) error {
-		return state.guard.Run(func() (err error) {
+		return state.Guard.Run(func() (err error) {
 			snapshot, err = s.config.writeSnapshot(ctx, state)
 			return err
 		})

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
@@ -33,63 +32,31 @@ func (r *Replica) BufferedState() writebuffer.Reader {
 	if r.session == nil || !r.session.opened {
 		return writebuffer.View{Flushed: unavailableReader{}}
 	}
-	return r.session.state.buffer
+	return r.session.state.Buffer
 }
 
 // ReadBuffered is Read for a BufferedMachine. read may use only the buffer's views.
 func (s SharedState) ReadBuffered(read func(*writebuffer.Buffer) error) error {
-	return s.Read(func(pebble.Reader) error { return read(s.store.buffer) })
-}
-
-// loadMachine makes machine use this database.
-func (s *stateStore) loadMachine(machine StateMachine) error {
-	if s.buffer != nil {
-		if err := s.buffer.LoadBounds(); err != nil {
-			return err
-		}
-		machine.(BufferedMachine).SetBuffer(s.buffer)
-	}
-	return machine.Load(s.db)
-}
-
-// update stores what write writes, and then applied, atomically. They become durable with a later flush. After
-// a crash, disk.open finds the applied record of the last flush and Raft hands out the entries after it again.
-func (s *stateStore) update(applied *appliedRecord, write func(*pebble.Batch) error) error {
-	if s.buffer != nil {
-		return s.buffer.Update(func() error {
-			err := write(nil)
-			s.buffer.Set([]byte(appliedKey), rpc.Encode(applied))
-			return err
-		})
-	}
-	batch := s.db.NewIndexedBatch()
-	defer batch.Close()
-	if err := write(batch); err != nil {
-		return err
-	}
-	if err := batch.Set([]byte(appliedKey), rpc.Encode(applied), nil); err != nil {
-		return err
-	}
-	return commitSorted(s.db, batch)
+	return s.Read(func(pebble.Reader) error { return read(s.store.Buffer) })
 }
 
 // flushFullBuffer starts a flush in the background if one is due.
 func (s *session) flushFullBuffer() error {
 	state, flush := s.state, &s.bufferFlush
-	if state.buffer == nil {
+	if state.Buffer == nil {
 		return nil
 	}
-	size, nominalSize := state.buffer.Size(), int(state.options.MemTableSize)
+	size, nominalSize := state.Buffer.Size(), state.GetNominalBytes()
 	if flush.threshold == 0 {
 		flush.threshold = nominalSize - s.config.Random.IntN(nominalSize/2)
 	}
 	switch {
 	case size >= maxBufferFactor*nominalSize:
-		return state.flush()
+		return state.Flush()
 	case size >= flush.threshold && !flush.isRunning:
 		flush.isRunning = true
 		s.runWork(func() error {
-			if err := state.flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
+			if err := state.Flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
 				return err
 			}
 			return nil

@@ -1,18 +1,15 @@
 package raftgroup
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
@@ -34,7 +31,8 @@ func CheckDirectory(fs vfs.FS, directory string, inspectors ...StateInspector) e
 		return err
 	}
 	log, logErr := wal.CheckFiles(fs, fs.PathJoin(directory, "log"))
-	return errors.Join(logErr, checkState(d.config, d.getStatePath(d.lastGeneration), func(state *stateStore) error {
+	return errors.Join(logErr, statedb.Check(fs, d.config.makeDatabaseConfig(), d.getStatePath(d.lastGeneration), func(opened *statedb.DB) error {
+		state := &stateStore{DB: opened}
 		applied, err := state.readFlushedRecord()
 		if err != nil || logErr != nil {
 			return err
@@ -48,7 +46,7 @@ func CheckDirectory(fs vfs.FS, directory string, inspectors ...StateInspector) e
 		}
 		hasLaterCommands := log.HasDataAfter(p.Index)
 		for _, inspect := range inspectors {
-			err = errors.Join(err, inspect(state.db, hasLaterCommands))
+			err = errors.Join(err, inspect(state.Pebble, hasLaterCommands))
 		}
 		return err
 	}))
@@ -61,44 +59,4 @@ func ReadLastIndex(fs vfs.FS, directory string) (uint64, error) {
 		return 0, err
 	}
 	return log.GetLast().Index, nil
-}
-
-// checkState verifies the manifest and every table of a state database, and then calls inspect.
-func checkState(config *Config, path string, inspect func(*stateStore) error) error {
-	if err := checkManifest(config.FS, path); err != nil {
-		return err
-	}
-	fence := newFence(config.FS, func(error) {})
-	options := makePebbleOptions(config, fence)
-	options.ReadOnly = true
-	db, err := pebble.Open(path, options)
-	if err != nil {
-		return fmt.Errorf("opening %s: %w", path, err)
-	}
-	tables, err := listTables(db)
-	for _, table := range tables {
-		err = errors.Join(err, checkTable(options, path, table))
-	}
-	if err == nil {
-		err = inspect(&stateStore{db: db, fence: fence})
-	}
-	return cmp.Or(fence.getError(), errors.Join(err, db.Close()))
-}
-
-// checkManifest reads every record of a database's manifest. Pebble takes the first damaged one for its end.
-func checkManifest(fs vfs.FS, path string) error {
-	name, err := atomicfs.ReadMarker(fs, path, "manifest")
-	if err != nil || name == "" {
-		return errors.Join(fmt.Errorf("%w: %s lacks its empty file marker.manifest.*", storage.ErrCorrupt, path), err)
-	}
-	contents, err := storage.ReadFile(fs, fs.PathJoin(path, name))
-	for records := record.NewReader(bytes.NewReader(contents), 0); err == nil; {
-		var next io.Reader
-		if next, err = records.Next(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			_, err = io.Copy(io.Discard, next)
-		}
-	}
-	return fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, fs.PathJoin(path, name), err)
 }

@@ -18,7 +18,7 @@ func TestLostLogFileBeyondTheFlushedStateShowsAsADistanceToTheArchive(t *testing
 			g.commit(1)
 		}
 		if g.commit(1); isFlushed {
-			testutil.RequireNoError(t, s.state.flush())
+			testutil.RequireNoError(t, s.state.Flush())
 		}
 		g.deletePath(s.disk.writer.GetActivePath(), leader)
 		if err := g.checkCopyOfDisk(leader); errors.Is(err, storage.ErrCorrupt) != isFlushed {

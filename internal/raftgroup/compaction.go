@@ -35,7 +35,7 @@ func (s *session) compactLog() {
 	s.runWork(func() error {
 		flushed, err := state.readFlushedRecord()
 		if err == nil && flushed.Position.Index < flushIndex {
-			err = state.flush()
+			err = state.Flush()
 		}
 		if errors.Is(err, storage.ErrNotOpen) {
 			return nil // A newer snapshot has replaced the state.

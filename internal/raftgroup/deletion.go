@@ -2,11 +2,8 @@ package raftgroup
 
 import (
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
@@ -19,7 +16,7 @@ var errFilesDeleted = fmt.Errorf("%w: files in use were deleted", storage.ErrSto
 
 // checkWrittenFiles must precede each acknowledgment, because writes to a deleted file succeed.
 func (d *disk) checkWrittenFiles() error {
-	for _, name := range []string{d.selectedState.path, d.writer.GetActivePath()} {
+	for _, name := range []string{d.selectedState.Path, d.writer.GetActivePath()} {
 		if durablefile.IsMissing(d.config.FS, name) {
 			return fmt.Errorf("%w: %s", errFilesDeleted, name)
 		}
@@ -34,33 +31,7 @@ func (d *disk) findDeletedFile(state *stateStore) string {
 	if value, err := atomicfs.ReadMarker(fs, d.config.Directory, stateMarkerName); err == nil && value == "" {
 		return fs.PathJoin(d.config.Directory, "marker."+stateMarkerName+".*")
 	}
-	tables, _ := listTables(state.db) // scrubTable reports a failure.
-	names, err := fs.List(state.path)
-	if err != nil {
-		return "" // checkWrittenFiles finds a deleted directory.
-	}
-	slices.Sort(names)
-	var required []string
-	for _, prefix := range []string{"marker.format-version.", "marker.manifest."} {
-		index, _ := slices.BinarySearch(names, prefix)
-		if index == len(names) || !strings.HasPrefix(names[index], prefix) {
-			return fs.PathJoin(state.path, prefix+"*")
-		} else if manifest := strings.TrimPrefix(path.Ext(names[index]), "."); strings.HasPrefix(manifest, "MANIFEST-") {
-			required = append(required, manifest)
-		}
-	}
-	laterTables, _ := listTables(state.db)
-	for _, table := range tables { // A compaction may have replaced a table since the first call.
-		if slices.ContainsFunc(laterTables, func(later pebble.SSTableInfo) bool { return later.FileNum == table.FileNum }) {
-			required = append(required, formatTableName(table))
-		}
-	}
-	for _, name := range required {
-		if _, isListed := slices.BinarySearch(names, name); !isListed {
-			return fs.PathJoin(state.path, name)
-		}
-	}
-	return ""
+	return state.FindMissingFile()
 }
 
 // scrubFileNames looks for deleted files that a write does not miss.
@@ -68,7 +39,7 @@ func (s *session) scrubFileNames() {
 	state, segments := s.state, slices.Clone(s.log.Segments)
 	var deletedName string
 	s.runWork(func() error {
-		_ = state.guard.Run(func() error { // It fails if a snapshot has replaced the state.
+		_ = state.Guard.Run(func() error { // It fails if a snapshot has replaced the state.
 			if name := s.disk.findDeletedFile(state); name != "" {
 				deletedName = s.disk.findDeletedFile(state)
 			}

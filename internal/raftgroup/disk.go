@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
@@ -28,7 +29,7 @@ const (
 // state-<generation>/ per state database, and a marker file whose name selects the current one.
 type disk struct {
 	config *Config
-	fence  *fence
+	fence  *statedb.Fence
 	marker *atomicfs.Marker
 	writer *wal.Writer
 	// damagedStatePath is set by openLogOnly.
@@ -221,11 +222,11 @@ func (d *disk) createState() (*stateStore, error) {
 }
 
 func (d *disk) openState(generation uint64, create bool) (*stateStore, error) {
-	state, err := openStateStore(d.config, d.fence, d.getStatePath(generation), create)
+	opened, err := statedb.Open(d.config.makeDatabaseConfig(), d.fence, d.getStatePath(generation), create)
 	if err != nil {
 		return nil, err
 	}
-	state.generation = generation
+	state := &stateStore{opened, d.config.Group, generation}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.stores = append(d.stores, state)
@@ -248,7 +249,7 @@ func (d *disk) removeState(state *stateStore) error {
 	d.mutex.Lock()
 	d.stores = slices.DeleteFunc(d.stores, func(other *stateStore) bool { return other == state })
 	d.mutex.Unlock()
-	return errors.Join(state.close(), d.config.FS.RemoveAll(state.path))
+	return errors.Join(state.Close(), d.config.FS.RemoveAll(state.Path))
 }
 
 // write makes requests durable with one fsync of the log.
@@ -286,7 +287,7 @@ func (d *disk) write(requests []writeRequest) ([]wal.Change, error) {
 
 func (d *disk) close() (err error) {
 	for _, state := range d.stores {
-		err = errors.Join(err, state.close())
+		err = errors.Join(err, state.Close())
 	}
 	if d.marker != nil {
 		err = errors.Join(err, d.marker.Close())

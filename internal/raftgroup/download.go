@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
@@ -130,8 +129,8 @@ func (s *session) writeChunk(d *download) {
 	}
 	var applied appliedRecord
 	s.runWork(func() (err error) {
-		if err = d.state.writeBatch(received.Batch); err == nil && isLast {
-			if err = d.state.flushMemtable(); err == nil {
+		if err = d.state.WriteBatch(received.Batch); err == nil && isLast {
+			if err = d.state.FlushMemtable(); err == nil {
 				applied, err = d.state.readFlushedRecord()
 			}
 		}
@@ -152,23 +151,13 @@ func (s *session) writeChunk(d *download) {
 	})
 }
 
-func (s *stateStore) writeBatch(representation []byte) error {
-	return s.guard.Run(func() error {
-		var batch pebble.Batch
-		if err := batch.SetRepr(representation); err != nil {
-			return err
-		}
-		return s.db.Apply(&batch, pebble.NoSync)
-	})
-}
-
 func (s *session) fetchExternalState(d *download) {
 	external, ok := s.config.StateMachine.(ExternalState)
 	if !ok {
 		d.complete = true
 		return
 	}
-	external.FetchExternal(d.sourceID, d.state.db, func(err error) {
+	external.FetchExternal(d.sourceID, d.state.Pebble, func(err error) {
 		s.post(func() {
 			switch {
 			case s.download != d:

@@ -38,7 +38,7 @@ type export struct {
 func newExport(state *stateStore, downloadID, appliedIndex uint64) *export {
 	e := &export{downloadID: downloadID, appliedIndex: appliedIndex}
 	e.takeSnapshot = sync.OnceValue(func() error {
-		return state.guard.Run(func() error {
+		return state.Guard.Run(func() error {
 			snapshot, applied, err := state.takeSnapshot()
 			e.snapshot, e.snapshotIndex = snapshot, applied.Position.Index
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -33,13 +34,13 @@ func TestFenceSurvivesFailuresOfBackgroundWork(t *testing.T) {
 	var flushedIndex uint64
 	for round := range 60 {
 		remainingWrites.Store(1 << 60)
-		state, err := openStateStore(config, newFence(fileSystem, func(error) {}), "state", round == 0)
+		opened, err := statedb.Open(config.makeDatabaseConfig(), statedb.NewFence(fileSystem, func(error) {}), "state", round == 0)
 		if err != nil {
 			t.Fatalf("round %d: %v", round, err)
 		}
-		machine := &recordMachine{}
+		state, machine := &stateStore{DB: opened}, &recordMachine{}
 		applied, err := state.readFlushedRecord()
-		if err := errors.Join(err, machine.Load(state.db)); err != nil || applied.Position.Index != machine.commandCount+1 || applied.Position.Index < flushedIndex {
+		if err := errors.Join(err, machine.Load(state.Pebble)); err != nil || applied.Position.Index != machine.commandCount+1 || applied.Position.Index < flushedIndex {
 			t.Fatalf("round %d: applied index %d with %d commands after a flush of index %d, error %v",
 				round, applied.Position.Index, machine.commandCount, flushedIndex, err)
 		}
@@ -49,14 +50,14 @@ func TestFenceSurvivesFailuresOfBackgroundWork(t *testing.T) {
 		for countdown := 300; countdown > 0; {
 			applied.Position.Index++
 			applyRandomCommand(t, state, machine, &applied)
-			if state.fence.getError() != nil {
+			if state.Fence.GetError() != nil {
 				countdown--
-			} else if random.IntN(200) == 0 && state.flush() == nil {
+			} else if random.IntN(200) == 0 && state.Flush() == nil {
 				flushedIndex = applied.Position.Index
 			}
 		}
-		requireErrorIs(t, state.flush(), storage.ErrStorage)
-		if err := state.close(); err != nil {
+		requireErrorIs(t, state.Flush(), storage.ErrStorage)
+		if err := state.Close(); err != nil {
 			t.Logf("round %d: closing: %v", round, err)
 		}
 	}
@@ -69,9 +70,9 @@ func applyRandomCommand(t *testing.T, state *stateStore, machine *recordMachine,
 	t.Helper()
 	command := make([]byte, 500)
 	_, _ = rand.NewChaCha8([32]byte{byte(machine.commandCount), byte(machine.commandCount >> 8)}).Read(command) // It never fails.
-	batch := state.db.NewBatch()
+	batch := state.Pebble.NewIndexedBatch()
 	_, err := machine.Apply(batch, command)
-	if err := errors.Join(err, batch.Set([]byte(appliedKey), rpc.Encode(applied), nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+	if err := errors.Join(err, state.CommitBatch(batch, rpc.Encode(applied)), batch.Close()); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -221,7 +221,7 @@ func (s *session) failWithOtherHistory() {
 func (s *session) flushAppliedRecord() {
 	state := s.state
 	s.runWork(func() error {
-		if err := state.flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
+		if err := state.Flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
 			return err
 		}
 		return nil

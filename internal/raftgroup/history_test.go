@@ -17,7 +17,7 @@ func listFilesWith(member *testMember, substring string) []string {
 // cloneFlushedDisk returns the disk that a clean stop of member would leave.
 func (g *testGroup) cloneFlushedDisk(member *testMember) *simenv.Disk {
 	g.checkConvergence()
-	requireErrorIs(g.t, member.replica.session.state.flush(), nil)
+	requireErrorIs(g.t, member.replica.session.state.Flush(), nil)
 	return member.Disk.Clone()
 }
 
@@ -61,7 +61,7 @@ func TestReplicaThatMissedOverrideRejoinsByCopying(t *testing.T) {
 				}
 				g.commit(10)
 				if absence == "stopped" {
-					requireErrorIs(t, absent.replica.session.state.flush(), nil)
+					requireErrorIs(t, absent.replica.session.state.Flush(), nil)
 				}
 				if absence != "isolated" {
 					absent.Kill()

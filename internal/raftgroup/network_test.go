@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -149,7 +150,7 @@ func TestCloseFlushesAndStartResumes(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	closed := &disk{config: &leader.config, fence: newFence(vfs.Default, func(err error) { t.Error(err) })}
+	closed := &disk{config: &leader.config, fence: statedb.NewFence(vfs.Default, func(err error) { t.Error(err) })}
 	contents, err := closed.open()
 	if err := errors.Join(err, closed.close()); err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -27,7 +28,7 @@ type OfflineReplica struct {
 // CreateOffline uses the fields FS, Directory, Group, StateMachine, Logger and TunePebble of config. It never calls SetLeader.
 func CreateOffline(config Config) (*OfflineReplica, error) {
 	config = config.applyDefaults()
-	d := &disk{config: &config, fence: newFence(config.FS, func(error) {})} // A flush returns the fence's error.
+	d := &disk{config: &config, fence: statedb.NewFence(config.FS, func(error) {})} // A flush returns the fence's error.
 	contents, err := d.open()
 	if err == nil && contents.hardState.Term > initialTerm {
 		err = fmt.Errorf("%s has term %d, expected a replica that has never run", config.Directory, contents.hardState.Term)
@@ -38,10 +39,10 @@ func CreateOffline(config Config) (*OfflineReplica, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
-	contents.state.pacer.stop() // No request competes with compactions.
+	contents.state.StopPacing() // No request competes with compactions.
 	r := &OfflineReplica{disk: d, state: contents.state, applied: contents.applied}
-	if r.state.buffer == nil {
-		r.batch = r.state.db.NewIndexedBatch()
+	if r.state.Buffer == nil {
+		r.batch = r.state.Pebble.NewIndexedBatch()
 	}
 	return r, nil
 }
@@ -54,19 +55,19 @@ func (r *OfflineReplica) Apply(command []byte) (any, error) {
 // CommitEntry ends the current entry.
 func (r *OfflineReplica) CommitEntry() error {
 	r.applied.Position = wal.Position{Term: offlineTerm, Index: r.applied.Position.Index + 1}
-	if buffer := r.state.buffer; buffer != nil {
-		if err := r.state.update(&r.applied, func(*pebble.Batch) error { return nil }); err != nil || buffer.Size() < int(r.state.options.MemTableSize) {
+	if buffer := r.state.Buffer; buffer != nil {
+		if err := r.state.updateState(&r.applied, func(*pebble.Batch) error { return nil }); err != nil || buffer.Size() < r.state.GetNominalBytes() {
 			return err
 		}
-		return r.state.flush()
+		return r.state.Flush()
 	}
-	err := errors.Join(r.batch.Set([]byte(appliedKey), rpc.Encode(&r.applied), nil), commitSorted(r.state.db, r.batch), r.batch.Close())
-	r.batch = r.state.db.NewIndexedBatch()
+	err := errors.Join(r.state.CommitBatch(r.batch, rpc.Encode(&r.applied)), r.batch.Close())
+	r.batch = r.state.Pebble.NewIndexedBatch()
 	return err
 }
 
 // State returns the state after the last committed entry.
-func (r *OfflineReplica) State() pebble.Reader { return r.state.db }
+func (r *OfflineReplica) State() pebble.Reader { return r.state.Pebble }
 
 // GetAppliedPosition returns the last committed entry.
 func (r *OfflineReplica) GetAppliedPosition() (term, index uint64) {
@@ -76,10 +77,10 @@ func (r *OfflineReplica) GetAppliedPosition() (term, index uint64) {
 // Close commits the current entry and makes the state durable. It waits for the compactions that are due, which each
 // copy of the directory would otherwise repeat.
 func (r *OfflineReplica) Close() error {
-	err := errors.Join(r.CommitEntry(), r.state.flush())
-	for err == nil && r.state.db.Metrics().Compact.NumInProgress > 0 {
+	err := errors.Join(r.CommitEntry(), r.state.Flush())
+	for err == nil && r.state.Pebble.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(tickInterval)
-		err = r.disk.fence.getError()
+		err = r.disk.fence.GetError()
 	}
 	if err == nil {
 		r.disk.writer.HardState.Term = offlineTerm

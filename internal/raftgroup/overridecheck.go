@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
@@ -22,10 +23,10 @@ func (r *Replica) CheckBeforeOverride() error {
 	}
 	state := r.ShareState()
 	err := state.Read(func(pebble.Reader) error {
-		tables, err := listTables(state.store.db)
+		tables, err := statedb.ListTables(state.store.Pebble)
 		for _, table := range tables {
 			// A compaction that has replaced a table has also verified it.
-			if err := checkTable(state.store.options, state.store.path, table); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := state.store.VerifyTable(table); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}

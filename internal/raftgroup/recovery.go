@@ -61,7 +61,7 @@ func (s *session) fail(cause error) {
 	}
 	r.finishDiscard(cause)
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
-	s.fence.activate(cause)
+	s.fence.Activate(cause)
 	s.detach()
 	maxDelay := maxReopenDelay
 	if s.node != nil {

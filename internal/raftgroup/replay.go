@@ -422,17 +422,17 @@ func (s *session) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.
 		if state, err = s.disk.createState(); err != nil {
 			return err
 		}
-		if readError = snapshot.ReadState(s.ctx, state.writeBatch); readError != nil {
-			return state.fence.getError()
+		if readError = snapshot.ReadState(s.ctx, state.WriteBatch); readError != nil {
+			return state.Fence.GetError()
 		}
-		if err = state.flushMemtable(); err == nil {
+		if err = state.FlushMemtable(); err == nil {
 			applied, err = state.readFlushedRecord()
 		}
 		return err
 	}, func() {
 		d.state, d.applied = state, applied
 		if external, ok := s.config.StateMachine.(ArchivedState); ok && readError == nil {
-			external.ImportExternal(snapshot, state.db, func(err error) { s.post(func() { finish(err) }) })
+			external.ImportExternal(snapshot, state.Pebble, func(err error) { s.post(func() { finish(err) }) })
 		} else {
 			finish(readError)
 		}

@@ -147,11 +147,11 @@ func (r *Replica) State() pebble.Reader {
 	if r.session == nil || !r.session.opened {
 		return unavailableReader{}
 	}
-	return r.session.state.db
+	return r.session.state.Pebble
 }
 
 // FlushState makes the entries before the one that is being applied durable. It blocks, and only Apply may call it.
-func (r *Replica) FlushState() error { return r.session.state.flush() }
+func (r *Replica) FlushState() error { return r.session.state.Flush() }
 
 // SharedState is a state database for reads off the loop. It follows the applied state until the
 // replica closes or replaces that database, so it never returns to an earlier one.
@@ -166,7 +166,7 @@ func (s SharedState) Read(read func(pebble.Reader) error) error {
 	if s.store == nil {
 		return storage.ErrNotOpen
 	}
-	return s.store.guard.Run(func() error { return read(s.store.db) })
+	return s.store.Guard.Run(func() error { return read(s.store.Pebble) })
 }
 
 // Flush makes every entry that was applied before the call durable. It blocks, so the loop must not call it.
@@ -174,7 +174,7 @@ func (s SharedState) Flush() error {
 	if s.store == nil {
 		return storage.ErrNotOpen
 	}
-	return s.store.flush()
+	return s.store.Flush()
 }
 
 // Halt takes the replica out of its group and reports err in Status. It recovers from ErrCorrupt
@@ -250,7 +250,7 @@ func (r *Replica) Close() error {
 	r.config.Loop.Post(func() {
 		var err error
 		if s := r.session; s != nil && s.opened {
-			err = s.state.flush()
+			err = s.state.Flush()
 		}
 		r.Stop()
 		result <- err

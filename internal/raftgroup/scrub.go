@@ -1,17 +1,14 @@
 package raftgroup
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
@@ -30,8 +27,8 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 	s.scrubFileNames()
 	var table pebble.SSTableInfo
 	s.runWork(func() error {
-		err := state.guard.Run(func() error {
-			tables, err := listTables(state.db)
+		err := state.Guard.Run(func() error {
+			tables, err := statedb.ListTables(state.Pebble)
 			if len(tables) == 0 {
 				return err
 			}
@@ -40,7 +37,7 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 				index = random % len(tables)
 			}
 			table = tables[index]
-			return checkTable(state.options, state.path, table)
+			return state.VerifyTable(table)
 		})
 		if storage.IsCorruption(err) {
 			return err
@@ -53,36 +50,4 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 	}, func() {
 		s.after(max(minScrubInterval, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
 	})
-}
-
-// listTables returns the tables of db, newest first.
-func listTables(db *pebble.DB) ([]pebble.SSTableInfo, error) {
-	levels, err := db.SSTables()
-	tables := slices.Concat(levels...)
-	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(b.FileNum, a.FileNum) })
-	return tables, err
-}
-
-func formatTableName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
-
-// checkTable verifies every block of a table in directory, without the block cache. An iterator would
-// skip its filter and its deleted ranges.
-func checkTable(options *pebble.Options, directory string, table pebble.SSTableInfo) error {
-	path := options.FS.PathJoin(directory, formatTableName(table))
-	file, err := options.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(fmt.Errorf("%s: %w", path, err), readable.Close())
-	}
-	if err = reader.ValidateBlockChecksums(); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return cmp.Or(err, reader.Close())
 }

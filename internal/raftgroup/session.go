@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
@@ -39,7 +40,7 @@ type session struct {
 	detached         bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that closeFiles can wait for it.
 	guard storage.Guard
-	fence *fence
+	fence *statedb.Fence
 	disk  *disk
 	state *stateStore
 	log   *wal.Log
@@ -82,7 +83,7 @@ func (r *Replica) newSession() *session {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.applyMembership()
-	s.fence = newFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
+	s.fence = statedb.NewFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
 	s.disk = &disk{config: s.config, fence: s.fence}
 	r.session = s
 	return s
@@ -129,7 +130,7 @@ func (s *session) startStateMachine() {
 	}
 	s.config.Logger.Warn("repairing external state", "error", err)
 	s.replica.finishOverride(makeOverrideError(err.Error()))
-	external.FetchExternal(raft.None, s.state.db, func(err error) {
+	external.FetchExternal(raft.None, s.state.Pebble, func(err error) {
 		if storage.IsCorruption(err) || storage.IsTransient(err) {
 			s.fail(err)
 		} else if err != nil {

@@ -1,14 +1,11 @@
 package raftgroup
 
 import (
-	"fmt"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/raft/v3"
-
-	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
 type metrics struct {
@@ -53,19 +50,3 @@ func newRaftLogger(logger *slog.Logger) raft.Logger {
 }
 
 func (raftLogger) Infof(string, ...any) {}
-
-// pebbleLogger turns Pebble's fatal errors into a failure of the session.
-type pebbleLogger struct {
-	logger *slog.Logger
-	fence  *fence
-}
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Warn("state database error", "error", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.fence.activate(fmt.Errorf("%w: %s", storage.ErrStorage, fmt.Sprintf(format, arguments...)))
-}

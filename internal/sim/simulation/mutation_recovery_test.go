@@ -28,7 +28,7 @@ func listRecoveryMutations() []mutation {
 		},
 		{"order from before an override finalized", "shard/state/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
 		{
-			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)", "false",
+			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)", "false && pebble.IsCorruptionError(cause)",
 			".", "TestSeeds", " violated",
 		},
 	}

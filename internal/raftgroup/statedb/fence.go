@@ -1,9 +1,10 @@
-package raftgroup
+package statedb
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,28 +12,31 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
-// fence is the file system that Pebble sees. Pebble answers a write error by ending the process,
+// Fence is the file system that Pebble sees. Pebble answers a write error by ending the process,
 // or by retrying forever while writers block. So the first error activates the fence, which then drops
 // all writes and reports them as successful. The disk stays as a crash would have left it, and the
-// database can be closed and opened again. Nothing counts as durable unless getError returns nil
+// database can be closed and opened again. Nothing counts as durable unless GetError returns nil
 // afterwards.
-type fence struct {
+type Fence struct {
 	vfs.FS
 	cause      atomic.Pointer[error]
 	onActivate func(error)
 }
 
-func newFence(fs vfs.FS, onActivate func(error)) *fence {
-	return &fence{FS: fs, onActivate: onActivate}
+// NewFence returns a fence that calls onActivate once, on any goroutine.
+func NewFence(fs vfs.FS, onActivate func(error)) *Fence {
+	return &Fence{FS: fs, onActivate: onActivate}
 }
 
-func (f *fence) activate(cause error) {
+// Activate drops all later writes. Only the first cause counts.
+func (f *Fence) Activate(cause error) {
 	if f.cause.CompareAndSwap(nil, &cause) {
 		f.onActivate(cause)
 	}
 }
 
-func (f *fence) getError() error {
+// GetError returns the cause, or nil while the fence is not active.
+func (f *Fence) GetError() error {
 	if cause := f.cause.Load(); cause != nil {
 		return *cause
 	}
@@ -40,16 +44,16 @@ func (f *fence) getError() error {
 }
 
 // attempt runs write unless the fence is active, and hides its error.
-func (f *fence) attempt(write func() error) error {
-	if f.getError() == nil {
+func (f *Fence) attempt(write func() error) error {
+	if f.GetError() == nil {
 		if err := write(); err != nil {
-			f.activate(fmt.Errorf("%w: %w", storage.ErrStorage, err))
+			f.Activate(fmt.Errorf("%w: %w", storage.ErrStorage, err))
 		}
 	}
 	return nil
 }
 
-func (f *fence) openForWriting(open func() (vfs.File, error)) (vfs.File, error) {
+func (f *Fence) openForWriting(open func() (vfs.File, error)) (vfs.File, error) {
 	result := &fencedFile{File: vfs.NewMemFile(nil), fence: f}
 	return result, f.attempt(func() error {
 		file, err := open()
@@ -60,24 +64,28 @@ func (f *fence) openForWriting(open func() (vfs.File, error)) (vfs.File, error) 
 	})
 }
 
-func (f *fence) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// Create implements vfs.FS.
+func (f *Fence) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
-func (f *fence) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+// OpenReadWrite implements vfs.FS.
+func (f *Fence) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (f *fence) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// ReuseForWrite implements vfs.FS.
+func (f *Fence) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
 }
 
-func (f *fence) OpenDir(name string) (vfs.File, error) {
+// OpenDir implements vfs.FS.
+func (f *Fence) OpenDir(name string) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenDir(name) })
 }
 
 // Open returns a file that activates the fence when a block is unreadable. Pebble would only pass the error on.
-func (f *fence) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *Fence) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
@@ -85,15 +93,18 @@ func (f *fence) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	return &checkedFile{File: file, fence: f}, nil
 }
 
-func (f *fence) Link(oldName, newName string) error {
+// Link implements vfs.FS.
+func (f *Fence) Link(oldName, newName string) error {
 	return f.attempt(func() error { return f.FS.Link(oldName, newName) })
 }
 
-func (f *fence) Rename(oldName, newName string) error {
+// Rename implements vfs.FS.
+func (f *Fence) Rename(oldName, newName string) error {
 	return f.attempt(func() error { return f.FS.Rename(oldName, newName) })
 }
 
-func (f *fence) Remove(name string) error {
+// Remove implements vfs.FS.
+func (f *Fence) Remove(name string) error {
 	return f.attempt(func() error {
 		if err := f.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -102,15 +113,17 @@ func (f *fence) Remove(name string) error {
 	})
 }
 
-func (f *fence) RemoveAll(name string) error {
+// RemoveAll implements vfs.FS.
+func (f *Fence) RemoveAll(name string) error {
 	return f.attempt(func() error { return f.FS.RemoveAll(name) })
 }
 
-func (f *fence) Unwrap() vfs.FS { return f.FS }
+// Unwrap implements vfs.FS.
+func (f *Fence) Unwrap() vfs.FS { return f.FS }
 
 type checkedFile struct {
 	vfs.File
-	fence *fence
+	fence *Fence
 }
 
 func (f *checkedFile) Read(buffer []byte) (int, error) { return f.checkRead(f.File.Read(buffer)) }
@@ -122,14 +135,14 @@ func (f *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f *checkedFile) checkRead(count int, err error) (int, error) {
 	if err = storage.ClassifyReadError(err); errors.Is(err, storage.ErrUnreadable) {
 		err = fmt.Errorf("%w, in the state database: %w", err, storage.ErrStateCorrupt)
-		f.fence.activate(err)
+		f.fence.Activate(err)
 	}
 	return count, err
 }
 
 type fencedFile struct {
 	vfs.File
-	fence *fence
+	fence *Fence
 }
 
 func (f *fencedFile) Write(data []byte) (int, error) {
@@ -160,4 +173,20 @@ func (f *fencedFile) SyncTo(length int64) (fullSync bool, err error) {
 func (f *fencedFile) Close() error {
 	err := f.File.Close()
 	return f.fence.attempt(func() error { return err })
+}
+
+// pebbleLogger turns Pebble's fatal errors into a failure of the session.
+type pebbleLogger struct {
+	logger *slog.Logger
+	fence  *Fence
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("state database error", "error", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.fence.Activate(fmt.Errorf("%w: %s", storage.ErrStorage, fmt.Sprintf(format, arguments...)))
 }

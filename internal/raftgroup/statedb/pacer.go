@@ -1,4 +1,4 @@
-package raftgroup
+package statedb
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package raftgroup
+package statedb
 
 import (
 	"log/slog"
@@ -9,24 +9,26 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestCompactionsAreSpreadOverTimeAndKeepUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := &Config{Logger: slog.New(slog.DiscardHandler), TunePebble: func(options *pebble.Options) { options.MemTableSize = 4 << 20 }}
-		state, err := openStateStore(config, newFence(vfs.NewMem(), func(error) {}), "state", true)
-		requireErrorIs(t, err, nil)
+		config := Config{Logger: slog.New(slog.DiscardHandler), Tune: func(options *pebble.Options) { options.MemTableSize = 4 << 20 }}
+		state, err := Open(config, NewFence(vfs.NewMem(), func(error) {}), "state", true)
+		testutil.RequireNoError(t, err)
 		random := rand.NewChaCha8([32]byte{})
 		flushMebibyte := func() {
 			for range 1024 {
 				var record [1024]byte
 				_, _ = random.Read(record[1:])
-				requireErrorIs(t, state.db.Set(record[:3], record[:], pebble.NoSync), nil)
+				testutil.RequireNoError(t, state.Pebble.Set(record[:3], record[:], pebble.NoSync))
 			}
-			requireErrorIs(t, state.flush(), nil)
+			testutil.RequireNoError(t, state.Flush())
 			synctest.Wait()
 		}
-		isCompacting := func() bool { return state.db.Metrics().Compact.NumInProgress > 0 }
+		isCompacting := func() bool { return state.Pebble.Metrics().Compact.NumInProgress > 0 }
 
 		for range 4 {
 			flushMebibyte()
@@ -37,7 +39,7 @@ func TestCompactionsAreSpreadOverTimeAndKeepUp(t *testing.T) {
 		for range 40 { // 10 MiB/s, which is 5 times the initial pace
 			flushMebibyte()
 			time.Sleep(100 * time.Millisecond)
-			if count := state.db.Metrics().Levels[0].Sublevels; count > 12 {
+			if count := state.Pebble.Metrics().Levels[0].Sublevels; count > 12 {
 				t.Errorf("level 0 has %d sublevels, expected at most 12", count)
 			}
 		}
@@ -45,7 +47,7 @@ func TestCompactionsAreSpreadOverTimeAndKeepUp(t *testing.T) {
 			flushMebibyte()
 		}
 		start := time.Now()
-		if requireErrorIs(t, state.close(), nil); time.Since(start) > 0 {
+		if testutil.RequireNoError(t, state.Close()); time.Since(start) > 0 {
 			t.Errorf("closing waited %v for a compaction", time.Since(start))
 		}
 	})

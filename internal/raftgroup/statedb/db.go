@@ -1,0 +1,244 @@
+// Package statedb is the state database of one replica: Pebble without a write-ahead log, behind a file system that turns write
+// errors into a crash of the database alone.
+package statedb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"heliotrope.example/mtca/internal/raftgroup/storage"
+	"heliotrope.example/mtca/internal/writebuffer"
+)
+
+// appliedKey has the record that describes the applied entries. This package does not decode it.
+const appliedKey = "\x01applied"
+
+// Config configures a database.
+type Config struct {
+	Logger *slog.Logger
+	// IsBuffered gives the database a write buffer in place of Pebble's memtable.
+	IsBuffered bool
+	// SyncExternal, unless it is nil, runs before a flush of the memtable becomes durable.
+	SyncExternal func() error
+	// Tune, unless it is nil, adjusts the options.
+	Tune func(*pebble.Options)
+}
+
+// DB is a state database. It has no write-ahead log, because the Raft log is one.
+type DB struct {
+	Pebble  *pebble.DB
+	Buffer  *writebuffer.Buffer // nil without Config.IsBuffered
+	options *pebble.Options
+	Path    string
+	Fence   *Fence
+	pacer   *compactionPacer
+	// Guard covers the uses of db off the loop.
+	Guard storage.Guard
+}
+
+func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
+	options := &pebble.Options{
+		// Memtables count against the cache, so CacheSize bounds the memory of the database.
+		CacheSize:                   256 << 20,
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall would block the loop; a compaction backlog only slows reads.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		MaxOpenFiles:               4000,
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.ReadSamplingMultiplier = -1 // Reads do not trigger compactions.
+	options.Experimental.SpanPolicyFunc = splitAtFirstByte
+	if config.IsBuffered {
+		options.CacheSize = 128 << 20 // The buffer's two layers are outside the cache.
+		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
+		options.LBaseMaxBytes = 32 << 20
+		options.MaxOpenFiles = 16_000
+		options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 2<<10, 4<<10 // A point read of a small record is a third faster.
+	}
+	if config.Tune != nil {
+		config.Tune(options)
+	}
+
+	options.FS = fence
+	options.DisableWAL = true
+	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	options.Logger = pebbleLogger{config.Logger, fence}
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) { fence.Activate(fmt.Errorf("%w: %w", storage.ErrStorage, err)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			fence.Activate(fmt.Errorf("%w: %s: %w", storage.ErrStateCorrupt, info.Path, info.Details))
+		},
+	}
+	if config.SyncExternal != nil {
+		// A flush creates its tables after its memtables have become immutable, and before the
+		// manifest makes their applied record durable. An active fence drops that manifest write.
+		options.EventListener.TableCreated = func(info pebble.TableCreateInfo) {
+			if info.Reason == "flushing" && fence.GetError() == nil {
+				if err := config.SyncExternal(); err != nil {
+					fence.Activate(fmt.Errorf("%w: synchronizing external state: %w", storage.ErrStorage, err))
+				}
+			}
+		}
+	}
+	options.EnsureDefaults() // Open does this only to its own copy, and checkTable needs it too.
+	return options
+}
+
+// splitAtFirstByte keeps keys with different first bytes in different files. Files of time-ordered
+// keys then overlap no others, and compaction moves them instead of rewriting them.
+func splitAtFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) > 0 && startKey[0] < 0xff {
+		endKey = []byte{startKey[0] + 1}
+	}
+	return policy, endKey, nil
+}
+
+// Open opens or creates the database in the directory path.
+func Open(config Config, fence *Fence, path string, create bool) (*DB, error) {
+	options := makePebbleOptions(config, fence)
+	options.ErrorIfNotExists = !create
+	pacer := paceCompactions(options)
+	db, err := pebble.Open(path, options)
+	if fenceErr := fence.GetError(); fenceErr != nil {
+		if err == nil {
+			pacer.stop()
+			err = db.Close()
+		}
+		config.Logger.Debug("abandoning the state database", "error", err)
+		return nil, fenceErr
+	}
+	if err != nil {
+		if !storage.IsTransient(err) || errors.Is(err, fs.ErrNotExist) {
+			// Pebble does not mark every missing or unparsable file as corruption.
+			return nil, fmt.Errorf("%w: opening %s: %w", storage.ErrStateCorrupt, path, err)
+		}
+		return nil, err
+	}
+	state := &DB{Pebble: db, options: options, Path: path, Fence: fence, pacer: pacer}
+	if config.IsBuffered {
+		state.Buffer = writebuffer.New(db, options, fence.PathJoin(path, "ingest"))
+	}
+	return state, nil
+}
+
+// Flush makes all applied entries durable.
+func (d *DB) Flush() error {
+	if d.Buffer == nil {
+		return d.FlushMemtable()
+	}
+	return d.Guard.Run(d.flushBuffer)
+}
+
+// FlushMemtable makes the calls of WriteBatch durable.
+func (d *DB) FlushMemtable() error {
+	return d.Guard.Run(func() error { return errors.Join(d.Pebble.Flush(), d.Fence.GetError()) })
+}
+
+// flushBuffer gives db all applied entries. It requires the guard.
+func (d *DB) flushBuffer() error {
+	if d.Buffer == nil {
+		return nil
+	}
+	if err := d.Buffer.Flush(); err != nil {
+		d.Fence.Activate(fmt.Errorf("%w: %w", storage.ErrStorage, err)) // The buffer accepts no further flush.
+	}
+	return d.Fence.GetError() // Behind an active fence, the files of a flush are incomplete.
+}
+
+// Close waits for the work in guard.
+func (d *DB) Close() (err error) {
+	d.pacer.stop()
+	d.Guard.Close(func() { err = d.Pebble.Close() })
+	return err
+}
+
+// Update stores what write writes, and then the applied record that it returns, atomically. They become durable with a
+// later flush. batch is nil if the database has a write buffer.
+func (d *DB) Update(write func(batch *pebble.Batch) (applied []byte, err error)) error {
+	if d.Buffer != nil {
+		return d.Buffer.Update(func() error {
+			applied, err := write(nil)
+			d.Buffer.Set([]byte(appliedKey), applied)
+			return err
+		})
+	}
+	batch := d.Pebble.NewIndexedBatch()
+	defer batch.Close()
+	applied, err := write(batch)
+	if err != nil {
+		return err
+	}
+	return d.CommitBatch(batch, applied)
+}
+
+// CommitBatch commits an indexed batch together with its applied record.
+func (d *DB) CommitBatch(batch *pebble.Batch, applied []byte) error {
+	if err := batch.Set([]byte(appliedKey), applied, nil); err != nil {
+		return err
+	}
+	return commitSorted(d.Pebble, batch)
+}
+
+// WriteBatch applies the representation of a Pebble batch, which is part of a snapshot.
+func (d *DB) WriteBatch(representation []byte) error {
+	return d.Guard.Run(func() error {
+		var batch pebble.Batch
+		if err := batch.SetRepr(representation); err != nil {
+			return err
+		}
+		return d.Pebble.Apply(&batch, pebble.NoSync)
+	})
+}
+
+// GetNominalBytes returns the size at which the write buffer or the memtable should be flushed.
+func (d *DB) GetNominalBytes() int { return int(d.options.MemTableSize) }
+
+// StopPacing lets compactions run at full speed.
+func (d *DB) StopPacing() { d.pacer.stop() }
+
+// TakePebbleSnapshot returns a snapshot with at least the updates before the call, and its applied record or nil. It requires the guard.
+func (d *DB) TakePebbleSnapshot() (*pebble.Snapshot, []byte, error) {
+	if err := d.flushBuffer(); err != nil {
+		return nil, nil, err
+	}
+	snapshot := d.Pebble.NewSnapshot()
+	applied, err := d.readApplied(snapshot, false)
+	if err != nil {
+		return nil, nil, errors.Join(err, snapshot.Close())
+	}
+	return snapshot, applied, nil
+}
+
+// ReadFlushedApplied returns the applied record that a crash would leave, or nil.
+func (d *DB) ReadFlushedApplied() (applied []byte, err error) {
+	err = d.Guard.Run(func() error {
+		applied, err = d.readApplied(d.Pebble, true)
+		return err
+	})
+	return applied, err
+}
+
+func (d *DB) readApplied(reader pebble.Reader, skipsMemtables bool) (applied []byte, err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: []byte(appliedKey), UpperBound: []byte(appliedKey + "\x00"), OnlyReadGuaranteedDurable: skipsMemtables,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if iterator.First() {
+		applied = bytes.Clone(iterator.Value())
+	}
+	return applied, errors.Join(iterator.Close(), d.Fence.GetError())
+}
