@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -98,7 +99,7 @@ func (s *session) tickElection() {
 		}
 		s.tickArchiver()
 		if age := s.getWriteAge(); age > stalledWriteTimeout {
-			s.transferToBestFollower(func(peer *peerLink) bool { return age > 2*peer.fitness.Latency })
+			s.transferToBestFollower(func(f leadership.Follower) bool { return age > 2*f.Fitness.Latency })
 		} else {
 			s.tickHandover()
 			s.tickMembershipChange()
@@ -221,7 +222,7 @@ func (s *session) observeRole(state *raft.SoftState) {
 	}
 	if leaderTerm != s.leaderTerm {
 		s.leaderTerm = leaderTerm
-		s.resetHandoverTimers()
+		s.handover.ResetTimers()
 		s.resetElectionTimer(electionTicks)
 		s.failPending()
 		s.setServing(false)

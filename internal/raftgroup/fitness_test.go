@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
 
 func TestUnfitLeaderHandsOverAtOnceAndIsNotPreferred(t *testing.T) {
@@ -12,14 +14,14 @@ func TestUnfitLeaderHandsOverAtOnceAndIsNotPreferred(t *testing.T) {
 	g.waitUntil(20*time.Second, "the preferred replica leads", func() bool { return preferred.list.leader })
 	g.Run(time.Second)
 
-	preferred.replica.SetUnfit(CauseClock, "the clock is 2 days ahead")
+	preferred.replica.SetUnfit(leadership.CauseClock, "the clock is 2 days ahead")
 	g.waitUntil(200*time.Millisecond, "another replica leads", func() bool { return g.findLeader() != nil && !preferred.list.leader })
 	leader, _ := g.splitRoles()
 	term := leader.replica.Status().Term
 	g.Run(time.Minute)
 	g.requireLeader(leader, term)
 
-	preferred.replica.SetUnfit(CauseClock, "")
+	preferred.replica.SetUnfit(leadership.CauseClock, "")
 	g.waitUntil(20*time.Second, "the preferred replica leads again", func() bool { return preferred.list.leader })
 }
 
@@ -33,7 +35,7 @@ func TestUnfitReplicaLeavesElectionsAndTransfersToFitOne(t *testing.T) {
 				g := startTestGroup(t, 3)
 				leader, followers := g.splitRoles()
 				term := leader.replica.Status().Term
-				followers[unfitIndex].replica.SetUnfit(CauseClock, "wrong clock")
+				followers[unfitIndex].replica.SetUnfit(leadership.CauseClock, "wrong clock")
 				g.Run(time.Second)
 				depose(leader)
 				g.Run(5 * time.Second)
@@ -46,7 +48,7 @@ func TestUnfitReplicaLeavesElectionsAndTransfersToFitOne(t *testing.T) {
 func TestUnfitReplicaLeadsIfNoneIsFitter(t *testing.T) {
 	g := startTestGroup(t, 3)
 	for _, member := range g.members {
-		member.replica.SetUnfit(CauseClock, "wrong clock")
+		member.replica.SetUnfit(leadership.CauseClock, "wrong clock")
 	}
 	g.Run(5 * time.Second)
 	leader, followers := g.splitRoles()
@@ -54,7 +56,7 @@ func TestUnfitReplicaLeadsIfNoneIsFitter(t *testing.T) {
 	g.Run(time.Minute)
 	g.requireLeader(leader, term)
 
-	followers[1].replica.SetUnfit(CauseClock, "")
+	followers[1].replica.SetUnfit(leadership.CauseClock, "")
 	g.Run(5 * time.Second)
 	if !followers[1].list.leader {
 		t.Fatalf("%s does not lead, although only its clock is right", followers[1].Name)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
 
 func TestLeaderStaysIfAllWritesStall(t *testing.T) {
@@ -26,7 +28,7 @@ func TestLeaderDoesNotHandOverToAReplicaWithoutAQuorum(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := startProbedGroup(t, 5)
 			preferred := g.members[0]
-			preferred.replica.SetUnfit(CauseClock, "wrong clock")
+			preferred.replica.SetUnfit(leadership.CauseClock, "wrong clock")
 			g.Run(20 * time.Second)
 			leader, followers := g.splitRoles()
 			term := leader.replica.Status().Term
@@ -34,7 +36,7 @@ func TestLeaderDoesNotHandOverToAReplicaWithoutAQuorum(t *testing.T) {
 				g.cutLink(preferred.Name, follower.Name)
 			}
 			g.Run(5 * time.Second)
-			preferred.replica.SetUnfit(CauseClock, "")
+			preferred.replica.SetUnfit(leadership.CauseClock, "")
 			if isBusy {
 				for _, member := range g.members[1:] {
 					g.cutLink(member.Name, g.clients[0].Name)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -196,7 +197,7 @@ func TestSnapshotOfALostHistoryIsNotInstalled(t *testing.T) {
 	g.checkConvergence()
 	leader, followers := g.splitRoles()
 	survivor, nextLeader := followers[0], followers[1]
-	survivor.replica.SetUnfit(CauseClock, "another replica must lead")
+	survivor.replica.SetUnfit(leadership.CauseClock, "another replica must lead")
 	g.Run(time.Second)
 	g.Isolate(survivor.Name)
 	g.Isolate(nextLeader.Name)

@@ -3,26 +3,9 @@ package raftgroup
 import (
 	"slices"
 	"time"
+
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
-
-const maxSampleCount = 3
-
-// samples holds the latest values of a measurement, oldest first.
-type samples []time.Duration
-
-func (s *samples) add(value time.Duration) {
-	if len(*s) == maxSampleCount {
-		*s = slices.Delete(*s, 0, 1)
-	}
-	*s = append(*s, value)
-}
-
-func (s *samples) getMean() (mean time.Duration) {
-	for _, value := range *s {
-		mean += value / time.Duration(len(*s))
-	}
-	return mean
-}
 
 // measurements are the parts of a replica's fitness that it determines itself, once per tick.
 type measurements struct {
@@ -36,7 +19,7 @@ type measurements struct {
 
 	// writeLatencies has one mean per tick with log writes. All replicas write the same entries, so their
 	// values are comparable.
-	writeLatencies samples
+	writeLatencies leadership.Samples
 	// writeCount log writes have completed since the last tick, in writeTime.
 	writeCount int
 	writeTime  time.Duration
@@ -57,9 +40,9 @@ func (s *session) tickMeasurements() {
 		s.probePeers()
 	}
 	if m.writeCount > 0 {
-		m.writeLatencies.add(m.writeTime / time.Duration(m.writeCount))
-	} else if age := s.getWriteAge(); age > m.writeLatencies.getMean() {
-		m.writeLatencies.add(age)
+		m.writeLatencies.Add(m.writeTime / time.Duration(m.writeCount))
+	} else if age := s.getWriteAge(); age > m.writeLatencies.GetMean() {
+		m.writeLatencies.Add(age)
 	}
 	m.writeCount, m.writeTime = 0, 0
 	m.clientCount, m.latency = s.replica.clients.countActive(now), s.estimateLatency()
@@ -93,7 +76,7 @@ func (s *session) probePeers() {
 			if err != nil {
 				roundTrip = callTimeout
 			}
-			s.config.Loop.Post(func() { s.peers[id].roundTrips.add(roundTrip) })
+			s.config.Loop.Post(func() { s.peers[id].roundTrips.Add(roundTrip) })
 		})
 	}
 }
@@ -109,5 +92,5 @@ func (s *session) estimateLatency() time.Duration {
 		roundTrips = append(roundTrips, slices.Min(s.peers[id].roundTrips)) // Only a lasting delay counts.
 	}
 	slices.Sort(roundTrips)
-	return s.measurements.writeLatencies.getMean() + roundTrips[len(roundTrips)/2]
+	return s.measurements.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2]
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -207,7 +208,7 @@ func (s *session) tickMembershipChange() {
 	if c.lagTicks++; c.awaitedID != 0 || s.applied.Position.Index < c.awaitedIndex {
 		return
 	}
-	if c.awaitedIndex > 0 && c.lagTicks <= maxLagTicks {
+	if c.awaitedIndex > 0 && c.lagTicks <= leadership.MaxLagTicks {
 		s.proposeNextMembership(targetCount)
 	}
 	c.awaitedIndex, c.lagTicks = s.last.Index, 0

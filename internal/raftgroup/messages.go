@@ -3,13 +3,13 @@ package raftgroup
 import (
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:replace Cause with:uint32
-//msgp:vartuple address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
+//msgp:vartuple address envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
 //msgp:vartuple peerStatus fenceRequest discardRequest archiveRecord
 
 var (
@@ -57,24 +57,13 @@ type envelope struct {
 type peerStatus struct {
 	// Preferred means that the sender has Config.Preferred and is ready.
 	Preferred bool
-	Fitness   fitness
+	Fitness   leadership.Fitness
 	IsReady   bool
-	// BackoffCount and LatencyBackoffCount are those of the sender's handoverState.
+	// BackoffCount and LatencyBackoffCount are those of the sender's leadership.Policy.
 	BackoffCount        int
 	LatencyBackoffCount int
 	// TargetCount is the number of voters in the sender's configuration.
 	TargetCount int
-}
-
-// fitness is how well a replica would serve as the leader. The fields are in order of significance.
-type fitness struct {
-	Causes Cause
-	// ClientCount is the number of other nodes whose probes reach the replica.
-	ClientCount int
-	// LacksArchive means that a suspension is open, and that the replica's last look at the archive's head has not succeeded.
-	LacksArchive bool
-	// Latency estimates the duration of a commit with the replica as the leader. It is 0 if unknown.
-	Latency time.Duration
 }
 
 // message holds the fields of raftpb.Message that a group with static membership uses.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/timeutil"
 )
@@ -121,7 +122,7 @@ func (r *Replica) probeDependency() {
 			if !hasLeader {
 				reason = "no leader of " + r.config.DependencyName + " responds"
 			}
-			r.setUnfit(CauseDependency, reason)
+			r.setUnfit(leadership.CauseDependency, reason)
 		},
 	}
 	prober.Start()

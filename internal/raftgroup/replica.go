@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
@@ -61,7 +62,7 @@ type Replica struct {
 	// supersededHead is that of an archive whose history the replica has given up for a peer's.
 	supersededHead walarchive.Head
 	reopenDelay    time.Duration
-	unfitCauses    Cause
+	unfitCauses    leadership.Cause
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report

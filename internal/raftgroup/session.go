@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
@@ -55,7 +56,7 @@ type session struct {
 	restart       restartRule
 	objection     string // the last result of checkServing
 	election      electionState
-	handover      handoverState
+	handover      leadership.Policy
 	change        changeState
 	measurements  measurements
 	writes        writeQueue

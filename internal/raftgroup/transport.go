@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
@@ -23,14 +24,12 @@ type peerLink struct {
 	// applied, ready, preferred, fitness and targetCount are those of its last envelope.
 	applied          uint64
 	ready, preferred bool
-	fitness          fitness
+	fitness          leadership.Fitness
 	targetCount      int
 	sentStatus       peerStatus // the last that this replica has sent
-	// superiorTime is how long it has been fitter than this replica in the current leader term.
-	superiorTime  time.Duration
-	roundTrips    samples
-	offeredCommit uint64 // the highest commit index in an append for it, sent or not
-	noticedIndex  uint64 // the highest index in a release notice among appends
+	roundTrips       leadership.Samples
+	offeredCommit    uint64 // the highest commit index in an append for it, sent or not
+	noticedIndex     uint64 // the highest index in a release notice among appends
 }
 
 func (r *Replica) registerHandlers() {
@@ -110,7 +109,7 @@ func (s *session) receive(received *envelope) {
 	if status := received.Status; status != nil {
 		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Fitness, status.TargetCount
 		if received.Address.From == s.leaderID {
-			s.handover.backoffCount, s.handover.latencyBackoffCount = status.BackoffCount, status.LatencyBackoffCount
+			s.handover.BackoffCount, s.handover.LatencyBackoffCount = status.BackoffCount, status.LatencyBackoffCount
 		}
 	}
 	s.adoptOverride(received.Override)
@@ -193,7 +192,7 @@ func (s *session) flushOutbox(isReady bool) {
 		}
 		status := &peerStatus{
 			Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0, Fitness: s.getFitness(), IsReady: isReady,
-			BackoffCount: s.handover.backoffCount, LatencyBackoffCount: s.handover.latencyBackoffCount, TargetCount: s.replica.getTargetCount(),
+			BackoffCount: s.handover.BackoffCount, LatencyBackoffCount: s.handover.LatencyBackoffCount, TargetCount: s.replica.getTargetCount(),
 		}
 		changedStatus := status
 		if *status == peer.sentStatus {

@@ -1,0 +1,87 @@
+package leadership
+
+import (
+	"cmp"
+	"time"
+)
+
+//go:generate go tool msgp -file fitness.go -o fitness_gen.go -io=false -tests=false
+//msgp:vartuple Fitness
+
+// Fitness is how well a replica would serve as the leader. The fields are in order of significance.
+type Fitness struct {
+	Causes Cause
+	// ClientCount is the number of other nodes whose probes reach the replica.
+	ClientCount int
+	// LacksArchive means that a suspension is open, and that the replica's last look at the archive's head has not succeeded.
+	LacksArchive bool
+	// Latency estimates the duration of a commit with the replica as the leader. It is 0 if unknown.
+	Latency time.Duration
+}
+
+// Cause is a reason for which a replica is unfit to lead. Each is one bit, and a higher bit is more
+// severe. The values travel between replicas.
+type Cause uint32
+
+// The causes, by severity.
+const (
+	// CauseStall means that the replica made no progress when it last led, although it reached its dependencies.
+	CauseStall Cause = 1 << 4
+	// CauseDependency means that the replica cannot reach the nodes that a leader calls. All replicas
+	// may be about to observe the same outage, so the leader waits for their next probes.
+	CauseDependency Cause = 1 << 8
+	// CauseKey means that the replica cannot sign, because the token with its key fails. Replicas may share the token, as with CauseDependency.
+	CauseKey Cause = 1 << 12
+	// CauseClock means that the replica's wall clock is wrong. The leader hands over at once.
+	CauseClock Cause = 1 << 16
+	// CauseNoQuorum means that the replica could not win an election, because too few peers answer its probes.
+	CauseNoQuorum Cause = 1 << 24
+)
+
+// A replica is much slower than another if its latency exceeds twice the other's by slowMargin.
+const slowMargin = 40 * time.Millisecond
+
+// Deficit is the most significant respect in which one fitness is worse than another.
+type Deficit int
+
+// The deficits, by significance.
+const (
+	DeficitNone Deficit = iota
+	DeficitLatency
+	DeficitReachability
+	DeficitClock
+)
+
+func (d Deficit) String() string { return [...]string{"none", "latency", "reachability", "clock"}[d] }
+
+// compareAvailability is positive if f can serve more than other, regardless of latency.
+func (f Fitness) compareAvailability(other Fitness) int {
+	return cmp.Or(cmp.Compare(other.Causes, f.Causes), cmp.Compare(f.ClientCount, other.ClientCount), cmp.Compare(f.countArchives(), other.countArchives()))
+}
+
+func (f Fitness) countArchives() int {
+	if f.LacksArchive {
+		return 0
+	}
+	return 1
+}
+
+// findDeficit returns why a leader with f should hand over to a replica with other.
+func (f Fitness) findDeficit(other Fitness) Deficit {
+	switch order := f.compareAvailability(other); {
+	case other.Causes&CauseNoQuorum != 0:
+	case f.Causes&^other.Causes&CauseClock != 0:
+		return DeficitClock
+	case order < 0:
+		return DeficitReachability
+	case order == 0 && other.Latency > 0 && f.Latency > 2*other.Latency+slowMargin:
+		return DeficitLatency
+	}
+	return DeficitNone
+}
+
+// canReplace reports whether a preferred replica with f may take over from a leader with other. Its
+// margin is half that of findDeficit, so that it does not hand over again at once.
+func (f Fitness) canReplace(other Fitness) bool {
+	return f.Causes == 0 && f.compareAvailability(other) >= 0 && f.Latency <= other.Latency*3/2+slowMargin/2
+}

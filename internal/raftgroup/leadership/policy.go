@@ -1,0 +1,177 @@
+// Package leadership chooses the leader of a Raft group as a function of what its replicas observe. It does no I/O.
+package leadership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A replica keeps up while it reports each entry as applied within MaxLagTicks.
+	MaxLagTicks = 5
+	// Each handover doubles the delay before the next, up to this many times, so a replica that fails
+	// whenever it leads is tried ever less often.
+	maxHandoverDoublings = 7
+
+	// A follower must reach more than the leader for the probe interval plus reachabilityMargin, which
+	// exceeds the time between the observations of one outage by two replicas.
+	reachabilityMargin = 500 * time.Millisecond
+	// latencyDelay is how long a follower must be much faster than the leader.
+	latencyDelay = 1500 * time.Millisecond
+	// A handover has succeeded once no follower was fitter than the new leader for settleTime, doubled
+	// for each earlier handover that has not.
+	settleTime = 5 * time.Second
+)
+
+// Observation is what a leader knows at one tick.
+type Observation struct {
+	Own Fitness
+	// IsPreferred means that the leader is the preferred replica, and IsBusy that the latencies are current.
+	IsPreferred, IsBusy bool
+	LastIndex           uint64
+	// Followers has the active followers that may lead, in the order of their IDs.
+	Followers []Follower
+	// Now is monotonic, and Interval the time since the last observation.
+	Now, Interval time.Duration
+	// PreferredDelay is how long the preferred replica must keep up before its first transfer.
+	ProbeInterval, PreferredDelay time.Duration
+}
+
+// Follower is the last report of a follower.
+type Follower struct {
+	ID                   uint64
+	Fitness              Fitness
+	IsReady, IsPreferred bool
+	// MatchIndex is the last entry that the follower is known to have stored.
+	AppliedIndex, MatchIndex uint64
+}
+
+// Transfer is a decision to transfer the leadership to Target, unless its ID is 0.
+type Transfer struct {
+	Target Follower
+	// Deficit is the leader's. It is DeficitNone for a transfer to the preferred replica.
+	Deficit Deficit
+}
+
+// Policy decides when a leader transfers its leadership, from observations alone. It is kept across terms.
+type Policy struct {
+	// BackoffCount is the number of consecutive handovers to a fitter replica that have not succeeded
+	// (see settleTime). Followers adopt the leader's, so it bounds the handovers of the whole group.
+	BackoffCount int
+	// LatencyBackoffCount is how many of those were for latency. The others say nothing about the load of leading.
+	LatencyBackoffCount int
+	// superiorTimes is how long each follower has been fitter in this term.
+	superiorTimes map[uint64]time.Duration
+	// settledTime is how long no follower has been fitter in this term.
+	settledTime time.Duration
+
+	// The remaining fields concern the preferred replica. awaitedIndex was the end of the log lagTicks ago.
+	awaitedIndex uint64
+	lagTicks     int
+	// stableTime is how long the preferred replica has kept up in this term.
+	stableTime      time.Duration
+	attemptCount    int
+	lastAttemptTime time.Duration
+}
+
+// ResetTimers follows a change of the leader, and each tick in which the leader does not serve.
+func (p *Policy) ResetTimers() {
+	p.stableTime = 0
+	p.settledTime = 0
+	p.superiorTimes = nil
+}
+
+// SelectTransfer takes the observation of each tick.
+func (p *Policy) SelectTransfer(o *Observation) Transfer {
+	if p.updateSuperiorTimes(o) {
+		return p.selectFitterFollower(o)
+	}
+	if p.settledTime += o.Interval; p.settledTime >= settleTime<<max(p.BackoffCount-1, 0) {
+		p.BackoffCount, p.LatencyBackoffCount = 0, 0
+	}
+	return p.selectPreferredFollower(o)
+}
+
+func (p *Policy) updateSuperiorTimes(o *Observation) (hasDeficit bool) {
+	previous := p.superiorTimes
+	p.superiorTimes = make(map[uint64]time.Duration)
+	for _, f := range o.Followers {
+		// The latencies of an idle group are out of date.
+		if d := o.Own.findDeficit(f.Fitness); d != DeficitNone && (d != DeficitLatency || o.IsBusy) {
+			p.superiorTimes[f.ID] = previous[f.ID] + o.Interval
+		}
+	}
+	return len(p.superiorTimes) > 0
+}
+
+// getDelay returns how long d must last before a transfer. Latency backs off faster, because the load of leading may be its cause.
+func (p *Policy) getDelay(d Deficit, probeInterval time.Duration) time.Duration {
+	switch d {
+	case DeficitReachability:
+		return probeInterval + reachabilityMargin<<p.BackoffCount
+	case DeficitLatency:
+		return latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxHandoverDoublings+1)
+	default:
+		return 0
+	}
+}
+
+// selectFitterFollower selects a follower that has been fitter for long enough.
+func (p *Policy) selectFitterFollower(o *Observation) Transfer {
+	p.settledTime, p.stableTime = 0, 0
+	target := FindBestFollower(o.Followers, func(f Follower) bool {
+		return f.IsReady && p.superiorTimes[f.ID] > p.getDelay(o.Own.findDeficit(f.Fitness), o.ProbeInterval)
+	})
+	if target.ID == 0 {
+		return Transfer{}
+	}
+	selected := Transfer{Target: target, Deficit: o.Own.findDeficit(target.Fitness)}
+	p.BackoffCount = min(p.BackoffCount+1, maxHandoverDoublings)
+	if selected.Deficit == DeficitLatency {
+		p.LatencyBackoffCount = min(p.LatencyBackoffCount+1, maxHandoverDoublings)
+	}
+	return selected
+}
+
+// selectPreferredFollower selects none if the leader is preferred too, so replicas whose configurations
+// disagree cannot pass the leadership back and forth.
+func (p *Policy) selectPreferredFollower(o *Observation) Transfer {
+	index := slices.IndexFunc(o.Followers, func(f Follower) bool { return f.IsPreferred })
+	if o.IsPreferred || index < 0 || !o.Followers[index].Fitness.canReplace(o.Own) {
+		p.stableTime = 0
+		return Transfer{}
+	}
+	if p.lagTicks++; o.Followers[index].AppliedIndex >= p.awaitedIndex {
+		p.awaitedIndex, p.lagTicks = o.LastIndex, 0
+	}
+	if p.stableTime += o.Interval; p.lagTicks >= MaxLagTicks {
+		p.stableTime = 0
+	}
+	if o.Now-p.lastAttemptTime > 4*o.PreferredDelay<<maxHandoverDoublings {
+		p.attemptCount = 0
+	}
+	if p.lagTicks > 0 || p.stableTime < o.PreferredDelay<<min(p.attemptCount, maxHandoverDoublings) {
+		return Transfer{}
+	}
+	p.stableTime = 0
+	p.attemptCount++
+	p.lastAttemptTime = o.Now
+	return Transfer{Target: o.Followers[index]}
+}
+
+// FindBestFollower returns the fittest follower for which isEligible is true, or one with ID 0. Among
+// equals it is the one that can serve soonest: the one that has applied, and then stored, the most.
+func FindBestFollower(followers []Follower, isEligible func(Follower) bool) (best Follower) {
+	for _, f := range followers {
+		if f.MatchIndex == 0 || f.Fitness.Causes&CauseNoQuorum != 0 || !isEligible(f) {
+			continue
+		}
+		if best.ID == 0 || f.IsReady && !best.IsReady || f.IsReady == best.IsReady && cmp.Or(
+			cmp.Compare(best.Fitness.findDeficit(f.Fitness), f.Fitness.findDeficit(best.Fitness)),
+			cmp.Compare(f.AppliedIndex, best.AppliedIndex), cmp.Compare(f.MatchIndex, best.MatchIndex)) > 0 {
+			best = f
+		}
+	}
+	return best
+}
