@@ -20,7 +20,7 @@ func (s *session) applyAndComplete(entry *raftpb.Entry) (ok bool) {
 		return false
 	}
 	s.adoptMembership(s.applied.Membership)
-	s.completePending(results)
+	s.proposals.completePending(results)
 	return !s.detached
 }
 

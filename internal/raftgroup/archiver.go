@@ -50,6 +50,8 @@ type ArchiveStatus struct {
 // Then each append is conditional on the head. So of two leaders with different logs, as after a rollback or in a
 // copy of the group, at most one extends the archive at any index, and the other applies nothing.
 type archiver struct {
+	session *session
+
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -110,7 +112,7 @@ func (r *Replica) IsHistoryConfirmed(checkedID uint64) bool {
 // startArchiver runs when the replica becomes the leader. Its log is durable then; see campaign.
 func (s *session) startArchiver() {
 	last := s.log.GetLast().Index
-	a := &archiver{firstIndex: last + 1}
+	a := &archiver{session: s, firstIndex: last + 1}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.record, _ = s.projectArchiveRecord(last)
 	s.archiver = a
@@ -123,8 +125,8 @@ func (s *session) stopArchiver() {
 	}
 }
 
-func (s *session) tickArchiver() {
-	a, health := s.archiver, &s.archiveHealth
+func (a *archiver) countTick() {
+	health := &a.session.archiveHealth
 	a.ageTicks++
 	a.waitTicks--
 	a.callTicks++
@@ -135,32 +137,33 @@ func (s *session) tickArchiver() {
 	}
 }
 
-// advanceArchiver runs after every event of a leader.
-func (s *session) advanceArchiver() {
-	a, health := s.archiver, &s.archiveHealth
+// advance runs after every event of a leader.
+func (a *archiver) advance() {
+	s := a.session
+	health := &s.archiveHealth
 	if s.hardState.Override > s.applied.Override {
-		s.proposeOverride()
+		a.proposeOverride()
 	}
 	hasFailed := health.failedTicks >= suspensionTicks && a.phase != phaseConfirming && a.objection == ""
-	if a.record.IsActive && (hasFailed || s.config.Archive == nil) && s.proposeMark(wal.EntrySuspend, wal.GenerationStart{}) {
+	if a.record.IsActive && (hasFailed || s.config.Archive == nil) && a.proposeMark(wal.EntrySuspend, wal.GenerationStart{}) {
 		s.config.Logger.Warn("continuing without the archive", "error", health.lastError)
 	}
 	if commitIndex := s.getCommitIndex(); s.config.Archive != nil && !a.isCalling && a.waitTicks <= 0 && commitIndex >= a.requiredIndex {
 		switch {
 		case a.phase == phaseLocating:
-			s.locateHead()
+			a.locateHead()
 		case a.phase == phaseConfirming:
-			s.examineHead()
+			a.examineHead()
 		case commitIndex >= a.nextIndex:
-			s.appendToArchive(commitIndex)
+			a.appendToArchive(commitIndex)
 		case a.awaitedCall > a.confirmedCall || a.callTicks >= archivePollTicks:
 			head := a.head
-			s.callArchive(func(ctx context.Context) error { return s.config.Archive.CheckHead(ctx, head) }, s.confirmHead)
+			a.callArchive(func(ctx context.Context) error { return s.config.Archive.CheckHead(ctx, head) }, a.confirmHead)
 		}
 	}
-	if s.archiver == a {
-		s.advanceSnapshots()
-		s.releaseAsLeader()
+	if a.ctx.Err() == nil {
+		a.advanceSnapshots()
+		a.releaseEntries()
 	}
 }
 
@@ -185,8 +188,8 @@ func (s *session) runArchiveCall(parent context.Context, timeout time.Duration, 
 }
 
 // callArchive calls succeed only if call does and the archiver has not been reset meanwhile.
-func (s *session) callArchive(call func(context.Context) error, succeed func()) {
-	a := s.archiver
+func (a *archiver) callArchive(call func(context.Context) error, succeed func()) {
+	s := a.session
 	a.isCalling, a.callTicks = true, 0
 	a.callCount++
 	phase, requiredIndex := a.phase, a.requiredIndex
@@ -195,24 +198,24 @@ func (s *session) callArchive(call func(context.Context) error, succeed func()) 
 		case a.phase != phase || a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrDamaged):
 			a.snapshots.damage = err
-			s.recordArchiveError(err)
+			a.recordArchiveError(err)
 		case err != nil:
 			// A store that has just shown its head but fails another append is not restarting, so that time counts twice. An idle
 			// group does not notice such a store, and an order can wait for its shard and then again for the sequencer.
 			if phase == phaseAppending && s.archiveHealth.lastError != nil && !errors.Is(err, walarchive.ErrHeadChanged) {
 				s.archiveHealth.failedTicks += a.callTicks + archiveRetryTicks
 			}
-			s.recordArchiveError(err)
+			a.recordArchiveError(err)
 		default:
 			succeed()
 		}
 	})
 }
 
-func (s *session) recordArchiveError(err error) {
-	a, health := s.archiver, &s.archiveHealth
+func (a *archiver) recordArchiveError(err error) {
+	health := &a.session.archiveHealth
 	if health.lastError == nil {
-		s.config.Logger.Warn("a call to the archive failed", "error", err)
+		a.session.config.Logger.Warn("a call to the archive failed", "error", err)
 	}
 	health.isReachable = a.phase != phaseLocating
 	a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
@@ -225,16 +228,16 @@ func (s *session) recordArchiveError(err error) {
 	health.lastError, health.cause = err, err.Error()
 }
 
-func (s *session) locateHead() {
-	a := s.archiver
+func (a *archiver) locateHead() {
+	s := a.session
 	var head walarchive.Head
-	s.callArchive(func(ctx context.Context) (err error) {
+	a.callArchive(func(ctx context.Context) (err error) {
 		head, err = s.config.Archive.FindHead(ctx)
 		return err
 	}, func() {
 		s.archiveHealth.isReachable = true
 		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
-		if s.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{}) {
+		if s.proposals.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{}) {
 			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.last.Index
 		} else {
 			a.waitTicks = archiveRetryTicks
@@ -244,25 +247,25 @@ func (s *session) locateHead() {
 
 // examineHead continues the archive's generation, starts another, or gives way to an archive that has more than the log.
 // The archive is never repaired in place, so no reader can mistake a partly repaired one for complete.
-func (s *session) examineHead() {
-	a := s.archiver
+func (a *archiver) examineHead() {
+	s := a.session
 	head, relation, damage := a.head, s.relateEntry(a.head.Last), a.snapshots.damage
 	a.objection, a.snapshots = "", snapshotUploader{isCalling: a.snapshots.isCalling}
 	switch {
 	case head.Generation == 0:
-		s.startGeneration("the archive is empty", false)
+		a.startGeneration("the archive is empty", false)
 	case head.Generation < a.record.Generation:
-		s.startGeneration("the archive lacks the current generation", head.IsDamaged || relation > relationCompacted)
+		a.startGeneration("the archive lacks the current generation", head.IsDamaged || relation > relationCompacted)
 	case head.IsDamaged && head.Generation == a.record.Generation && head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1):
-		s.startGeneration("the last object of the archive is damaged", false)
+		a.startGeneration("the last object of the archive is damaged", false)
 	case head.IsDamaged || head.Generation > a.record.Generation || relation > relationCompacted:
-		s.yieldToArchive(head)
+		a.yieldToArchive(head)
 	case damage != nil:
-		s.startGeneration(damage.Error(), false)
+		a.startGeneration(damage.Error(), false)
 	case s.applied.Archive.IsActive && head.Last.Index < s.applied.Position.Index || head.Last.Index < a.archivedIndex:
-		s.startGeneration(fmt.Sprintf("the archive is old: it has lost the entries after index %d", head.Last.Index), false)
+		a.startGeneration(fmt.Sprintf("the archive is old: it has lost the entries after index %d", head.Last.Index), false)
 	case relation == relationCompacted:
-		s.startGeneration(fmt.Sprintf("the archive ends at index %d, before the log", head.Last.Index), false)
+		a.startGeneration(fmt.Sprintf("the archive ends at index %d, before the log", head.Last.Index), false)
 	default:
 		a.phase, a.generation, a.nextIndex, a.archivedIndex = phaseAppending, head.Generation, head.Last.Index+1, head.Last.Index
 	}
@@ -270,20 +273,20 @@ func (s *session) examineHead() {
 }
 
 // yieldToArchive replays an archive that has entries which the log lacks. If that has just failed, the leader waits for an operator.
-func (s *session) yieldToArchive(head walarchive.Head) {
-	a := s.archiver
-	if problem := s.findReplayProblem(head); problem != "" {
+func (a *archiver) yieldToArchive(head walarchive.Head) {
+	s := a.session
+	if problem := s.replay.findReplayProblem(head); problem != "" {
 		a.phase, a.waitTicks, a.objection = phaseLocating, replayIntervalTicks, problem+", so "+OverrideAdvice
 		return
 	}
-	s.requestReplay("the archive has entries that the leader lacks")
-	s.startReplay(head)
+	s.replay.requestReplay("the archive has entries that the leader lacks")
+	s.replay.startReplay(head)
 }
 
 // startGeneration continues the log in a new generation, whose first entry announces it.
-func (s *session) startGeneration(cause string, keepsPrevious bool) {
-	a := s.archiver
-	if !s.proposeGeneration(keepsPrevious) {
+func (a *archiver) startGeneration(cause string, keepsPrevious bool) {
+	s := a.session
+	if !a.proposeGeneration(keepsPrevious) {
 		a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
 		return
 	}
@@ -293,18 +296,18 @@ func (s *session) startGeneration(cause string, keepsPrevious bool) {
 }
 
 // proposeGeneration bases the number on the term, which exceeds those of lost histories, even if the archive is unreachable.
-func (s *session) proposeGeneration(keepsPrevious bool) (accepted bool) {
-	generation := max(s.leaderTerm, s.archiver.record.Generation+1, s.archiveHealth.highestGeneration+1)
-	return s.proposeMark(wal.EntryGeneration, wal.GenerationStart{Generation: generation, KeepsPrevious: keepsPrevious})
+func (a *archiver) proposeGeneration(keepsPrevious bool) (accepted bool) {
+	generation := max(a.session.leaderTerm, a.record.Generation+1, a.session.archiveHealth.highestGeneration+1)
+	return a.proposeMark(wal.EntryGeneration, wal.GenerationStart{Generation: generation, KeepsPrevious: keepsPrevious})
 }
 
-func (s *session) proposeMark(kind wal.EntryKind, start wal.GenerationStart) (accepted bool) {
+func (a *archiver) proposeMark(kind wal.EntryKind, start wal.GenerationStart) (accepted bool) {
 	data := wal.StartEntry(nil, kind)
 	if kind == wal.EntryGeneration {
 		data = append(data, rpc.Encode(&start)...)
 	}
-	if accepted = s.proposeEntry(data, &pendingEntry{}); accepted {
-		s.archiver.record.applyMark(wal.ArchiveMark{Kind: kind, Start: start})
+	if accepted = a.session.proposals.proposeEntry(data, &pendingEntry{}); accepted {
+		a.record.applyMark(wal.ArchiveMark{Kind: kind, Start: start})
 	}
 	return accepted
 }
@@ -313,11 +316,11 @@ func (s *session) proposeMark(kind wal.EntryKind, start wal.GenerationStart) (ac
 //
 // Recovery: an append that fails, or whose leader does, may still arrive. Its entries are committed, so the next
 // examineHead finds them in the log.
-func (s *session) appendToArchive(commitIndex uint64) {
-	a := s.archiver
+func (a *archiver) appendToArchive(commitIndex uint64) {
+	s := a.session
 	previous, isKnown := s.log.GetEntryID(a.nextIndex - 1)
 	if !isKnown {
-		s.recordArchiveError(fmt.Errorf("the log has been compacted beyond index %d", a.nextIndex))
+		a.recordArchiveError(fmt.Errorf("the log has been compacted beyond index %d", a.nextIndex))
 		return
 	}
 	entries, err := s.log.Entries(a.nextIndex, commitIndex+1, maxArchiveBatchBytes)
@@ -335,14 +338,14 @@ func (s *session) appendToArchive(commitIndex uint64) {
 		batch.Entries = append(batch.Entries, walarchive.Entry{Term: entry.GetTerm(), Data: entry.GetData()})
 	}
 	head, generation, startTime := a.head, a.generation, s.config.Loop.Monotonic()
-	s.callArchive(func(ctx context.Context) (err error) {
+	a.callArchive(func(ctx context.Context) (err error) {
 		head, err = s.config.Archive.Append(ctx, head, generation, batch)
 		return err
 	}, func() {
 		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - startTime).Seconds())
 		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
 		if last.Index == commitIndex {
-			s.confirmHead()
+			a.confirmHead()
 		} else {
 			s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
 		}
@@ -350,25 +353,26 @@ func (s *session) appendToArchive(commitIndex uint64) {
 }
 
 // confirmHead follows a call that left the archive with all entries that were committed at its start, and with no others.
-func (s *session) confirmHead() {
-	a := s.archiver
+func (a *archiver) confirmHead() {
+	s := a.session
 	s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
 	a.confirmedCall = a.callCount
 	if !a.record.IsActive && a.callTicks < resumptionTicks && a.snapshots.isCurrent(a.record.Generation) &&
-		s.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
+		a.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
 		s.archiveHealth.lastCause = s.archiveHealth.cause
 		s.archiveHealth.cause = ""
 	}
-	s.completeReads()
+	s.proposals.completeReads()
 }
 
 // isArchiveAwaited reports whether the leader should not serve yet. The first leader of a history gives the archive as long as
 // an append to become complete, so that a new group, or one that an operator has recovered, does not start with a suspension.
-func (s *session) isArchiveAwaited() bool {
+func (a *archiver) isArchiveAwaited() bool {
+	s := a.session
 	historyID, _ := s.replica.GetHistory()
 	return s.config.Archive != nil && !s.applied.Archive.IsActive && historyID == s.leaderTerm &&
-		max(s.archiver.ageTicks, s.archiveHealth.failedTicks) < suspensionTicks
+		max(a.ageTicks, s.archiveHealth.failedTicks) < suspensionTicks
 }
 
 func (s *session) getArchiveStatus() ArchiveStatus {

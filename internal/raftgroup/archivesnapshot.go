@@ -37,38 +37,39 @@ func (u *snapshotUploader) isCurrent(generation uint64) bool {
 	return u.isLocated && u.generation == generation && u.damage == nil
 }
 
-func (s *session) advanceSnapshots() {
-	a, applied := s.archiver, &s.applied.Archive
+func (a *archiver) advanceSnapshots() {
+	s := a.session
+	applied := &s.applied.Archive
 	u := &a.snapshots
 	if u.isCalling || u.waitTicks > 0 || a.phase != phaseAppending || a.head.Generation != a.generation || applied.Generation != a.generation {
 		return
 	}
 	switch {
 	case !u.isLocated:
-		s.locateSnapshot()
+		a.locateSnapshot()
 	case u.generation != a.generation && a.record.IsActive:
-		s.reportArchiveDamage(errors.New("the snapshot in the archive is missing or corrupt"))
+		a.reportArchiveDamage(errors.New("the snapshot in the archive is missing or corrupt"))
 	case u.generation != a.generation, applied.LogBytes >= u.logBytes+max(s.config.Limits.ArchiveSnapshotBytes, u.stateBytes/snapshotStateFraction):
-		s.uploadSnapshot()
+		a.uploadSnapshot()
 	case applied.IsActive:
 		if u.scrubber == nil {
 			u.scrubber = s.config.Archive.NewScrubber()
 		}
 		scrubber := u.scrubber
-		s.callSnapshotStore(scrubber.Step, func() { u.waitTicks = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)) })
+		a.callSnapshotStore(scrubber.Step, func() { u.waitTicks = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)) })
 	}
 }
 
 // callSnapshotStore calls succeed only if call does and the uploader has not started over meanwhile.
-func (s *session) callSnapshotStore(call func(context.Context) error, succeed func()) {
-	a := s.archiver
+func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed func()) {
+	s := a.session
 	u, requiredIndex := &a.snapshots, a.requiredIndex
 	u.isCalling = true
 	s.runArchiveCall(a.ctx, 0, call, func(err error) {
 		switch u.isCalling = false; {
 		case a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrDamaged):
-			s.reportArchiveDamage(err)
+			a.reportArchiveDamage(err)
 		case err != nil:
 			s.config.Logger.Warn("maintaining the archive failed", "error", err)
 			s.archiveHealth.cause = err.Error()
@@ -79,24 +80,23 @@ func (s *session) callSnapshotStore(call func(context.Context) error, succeed fu
 	})
 }
 
-func (s *session) reportArchiveDamage(damage error) {
-	a := s.archiver
+func (a *archiver) reportArchiveDamage(damage error) {
 	a.phase, a.waitTicks, a.snapshots.damage = phaseLocating, archiveRetryTicks, damage
 }
 
-func (s *session) locateSnapshot() {
+func (a *archiver) locateSnapshot() {
 	var snapshot *walarchive.Snapshot
-	s.callSnapshotStore(func(ctx context.Context) (err error) {
-		if snapshot, err = s.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrDamaged) {
+	a.callSnapshotStore(func(ctx context.Context) (err error) {
+		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrDamaged) {
 			return nil // The next snapshot replaces it.
 		}
 		return err
-	}, func() { s.recordSnapshot(snapshot) })
+	}, func() { a.recordSnapshot(snapshot) })
 }
 
 // recordSnapshot takes the newest snapshot, or nil.
-func (s *session) recordSnapshot(snapshot *walarchive.Snapshot) {
-	u := &s.archiver.snapshots
+func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
+	u := &a.snapshots
 	*u = snapshotUploader{isLocated: true, damage: u.damage}
 	if snapshot == nil {
 		return
@@ -104,25 +104,26 @@ func (s *session) recordSnapshot(snapshot *walarchive.Snapshot) {
 	if applied, err := rpc.Decode[appliedRecord](snapshot.Metadata); err == nil {
 		u.generation, u.logBytes, u.stateBytes = snapshot.Generation, applied.Archive.LogBytes, uint64(snapshot.StateBytes)
 	}
-	if !s.archiver.record.IsActive {
-		s.archiver.awaitedCall = s.archiver.callCount + 1 // Its confirmation ends the suspension.
+	if !a.record.IsActive {
+		a.awaitedCall = a.callCount + 1 // Its confirmation ends the suspension.
 	}
 }
 
 // uploadSnapshot stores the applied state as keys and values, which are the same on every replica.
 //
 // Recovery: the snapshot counts once its manifest exists. The next leader reuses the parts of an unfinished one.
-func (s *session) uploadSnapshot() {
+func (a *archiver) uploadSnapshot() {
+	s := a.session
 	state := s.state
 	var snapshot *walarchive.Snapshot
-	s.callSnapshotStore(func(ctx context.Context) error {
+	a.callSnapshotStore(func(ctx context.Context) error {
 		return state.Guard.Run(func() (err error) {
 			snapshot, err = s.config.writeSnapshot(ctx, state)
 			return err
 		})
 	}, func() {
 		s.replica.metrics.archiveSnapshots.Inc()
-		s.recordSnapshot(snapshot)
+		a.recordSnapshot(snapshot)
 	})
 }
 

@@ -35,9 +35,10 @@ type roundSummary struct {
 	generation, releasedIndex uint64
 }
 
-func (s *session) summarizeRound() (summary roundSummary) {
+func (rule *restartRule) summarizeRound() (summary roundSummary) {
+	s := rule.session
 	reports := map[uint64]*report{s.config.ID: s.makeReport()}
-	for id, query := range s.restart.queries {
+	for id, query := range rule.queries {
 		if query.report != nil {
 			reports[id] = query.report
 		}
@@ -82,43 +83,44 @@ func (s *session) summarizeRound() (summary roundSummary) {
 			summary.highestKept = holder.Last
 		}
 		// An override also gives up a log whose replica is halted.
-		if holder.Last.Compare(highest.Last) > 0 && (!holder.LogOnly || !s.isLossAccepted(&summary)) {
+		if holder.Last.Compare(highest.Last) > 0 && (!holder.LogOnly || !rule.isLossAccepted(&summary)) {
 			highest.Last = holder.Last
 		}
 	}
 	// An override has accepted only what was missing when it gave this replica its floor.
-	if rule := &s.restart; rule.hasFloor && highest.Last.Compare(rule.floor) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
-		s.findLatestOverride(highest) <= rule.floorOverride {
+	if rule.hasFloor && highest.Last.Compare(rule.floor) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
+		rule.findLatestOverride(highest) <= rule.floorOverride {
 		summary.isLossNew, highest.Last = true, summary.highestKept
 	}
 	return summary
 }
 
 // findLatestOverride returns the number of the latest override that applies to a round with the result highest, or 0.
-func (s *session) findLatestOverride(highest *report) uint64 {
-	if s.restart.overridden {
-		return max(highest.PendingOverride, s.hardState.Override)
+func (rule *restartRule) findLatestOverride(highest *report) uint64 {
+	if rule.overridden {
+		return max(highest.PendingOverride, rule.session.hardState.Override)
 	}
 	return highest.PendingOverride
 }
 
-func (s *session) isLossAccepted(summary *roundSummary) bool {
-	return !summary.isLossNew && (s.restart.overridden || summary.highest.PendingOverride != 0)
+func (rule *restartRule) isLossAccepted(summary *roundSummary) bool {
+	return !summary.isLossNew && (rule.overridden || summary.highest.PendingOverride != 0)
 }
 
 // describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
 // may have been the only quorum of a command, unless the archive has every command.
-func (s *session) describeLoss(summary *roundSummary) string {
-	if s.replica.lastKeptIndex.Load() != 0 && !s.restart.hasFloor && !s.isLossAccepted(summary) {
+func (rule *restartRule) describeLoss(summary *roundSummary) string {
+	s := rule.session
+	if s.replica.lastKeptIndex.Load() != 0 && !rule.hasFloor && !rule.isLossAccepted(summary) {
 		return errEntriesDiscarded.Error() + ", so " + OverrideAdvice
 	}
-	if !s.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) && !s.isArchiveComplete(summary) {
+	if !rule.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) && !s.replay.isArchiveComplete(summary) {
 		var detail string
 		if len(summary.supersededIDs) > 0 {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
 		}
 		return fmt.Sprintf("replicas %v of %d have lost their data%s, and %s, so %s",
-			summary.lostIDs, s.getVoterCount(), detail, s.describeArchive(), OverrideAdvice)
+			summary.lostIDs, s.getVoterCount(), detail, s.replay.describeArchive(), OverrideAdvice)
 	}
 	if slices.Contains(summary.supersededIDs, s.config.ID) {
 		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"
@@ -128,11 +130,10 @@ func (s *session) describeLoss(summary *roundSummary) string {
 
 // recordLoss takes the result of describeLoss. The first round with a loss may include reports from before a new group
 // started, so only the second one changes the status.
-func (s *session) recordLoss(reason string) {
-	rule := &s.restart
+func (rule *restartRule) recordLoss(reason string) {
 	if rule.suspectsLoss && reason != rule.lossReason {
 		if rule.lossReason = reason; reason != "" {
-			s.config.Logger.Warn("the replica cannot join its group", "reason", reason)
+			rule.session.config.Logger.Warn("the replica cannot join its group", "reason", reason)
 		}
 	}
 	rule.suspectsLoss = reason != ""

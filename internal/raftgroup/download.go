@@ -61,7 +61,7 @@ func (s *session) admitDuringDownload(m *raftpb.Message) bool {
 // offerSnapshot starts a download, unless the offer is a delayed or needless one.
 func (s *session) offerSnapshot(m *raftpb.Message) {
 	status := s.node.BasicStatus()
-	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.hasReleasedBacklog() {
+	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.release.hasReleasedBacklog() {
 		return
 	}
 	if offered := (wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}); s.containsSnapshot(offered) {
@@ -205,7 +205,7 @@ func (s *session) switchState(d *download) (ok bool) {
 	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
 	s.adoptMembership(s.applied.Membership)
-	s.scheduleApply()
+	s.release.scheduleApply()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
 	return s.checkLoad(s.state.loadMachine(s.config.StateMachine))
 }

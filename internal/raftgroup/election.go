@@ -67,7 +67,7 @@ func (s *session) startNode() {
 	}
 	s.node = node
 	s.raiseTerm(s.restart.minimumTerm)
-	s.checkFloor()
+	s.restart.checkFloor()
 	s.resetElectionTimer(preVoteTicks)
 	if s.replay.isNeeded = false; !s.replay.isRollback {
 		s.replay.waitTicks = replayIntervalTicks
@@ -97,12 +97,12 @@ func (s *session) tickElection() {
 			s.resign()
 			return
 		}
-		s.tickArchiver()
+		s.archiver.countTick()
 		if age := s.getWriteAge(); age > stalledWriteTimeout {
 			s.transferToBestFollower(func(f leadership.Follower) bool { return age > 2*f.Fitness.Latency })
 		} else {
 			s.tickHandover()
-			s.tickMembershipChange()
+			s.change.tick()
 		}
 		return
 	}
@@ -115,7 +115,7 @@ func (s *session) tickElection() {
 		timeoutTicks += unfitTicks
 	}
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
-	if s.election.silentTicks >= timeoutTicks && !s.hasReleasedBacklog() {
+	if s.election.silentTicks >= timeoutTicks && !s.release.hasReleasedBacklog() {
 		s.campaign()
 	}
 }
@@ -224,9 +224,9 @@ func (s *session) observeRole(state *raft.SoftState) {
 		s.leaderTerm = leaderTerm
 		s.handover.ResetTimers()
 		s.resetElectionTimer(electionTicks)
-		s.failPending()
+		s.proposals.failPending()
 		s.setServing(false)
-		s.change = changeState{}
+		s.change = voterChanger{session: s}
 		s.stopArchiver()
 		if leaderTerm != 0 {
 			s.abortDownload()
@@ -239,7 +239,7 @@ func (s *session) observeRole(state *raft.SoftState) {
 
 func (s *session) updateServing() {
 	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && s.hardState.Override <= s.applied.Override &&
-		s.hardState.Membership.Position.Index != 0 && !s.isArchiveAwaited()
+		s.hardState.Membership.Position.Index != 0 && !s.archiver.isArchiveAwaited()
 	if s.objection = ""; s.leaderTerm != 0 && s.archiver.objection != "" {
 		s.objection, serving = s.archiver.objection, false
 	} else if serving {
@@ -247,7 +247,7 @@ func (s *session) updateServing() {
 		serving = s.objection == ""
 	}
 	if s.serving && !serving {
-		s.failPending() // No request succeeds after SetLeader(false).
+		s.proposals.failPending() // No request succeeds after SetLeader(false).
 	}
 	s.setServing(serving)
 }

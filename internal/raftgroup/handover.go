@@ -58,6 +58,6 @@ func (s *session) transferToBestFollower(isEligible func(leadership.Follower) bo
 
 // transferTo makes Raft refuse proposals until targetID leads, or for checkQuorumTicks.
 func (s *session) transferTo(targetID uint64) {
-	s.flushProposals()
+	s.proposals.flushRequests()
 	s.node.TransferLeader(targetID)
 }

@@ -207,7 +207,7 @@ func (s *session) admitLineage(m *raftpb.Message, sender *envelope) bool {
 		return true
 	}
 	// The released entries are applied first. The others were never revealed, so the leader may replace them.
-	if !s.hasReleasedBacklog() && m.GetType() != raftpb.MsgVote && m.GetType() != raftpb.MsgPreVote {
+	if !s.release.hasReleasedBacklog() && m.GetType() != raftpb.MsgVote && m.GetType() != raftpb.MsgPreVote {
 		s.stopNode(s.startNode)
 	}
 	return false

@@ -9,6 +9,8 @@ import (
 
 // measurements are the parts of a replica's fitness that it determines itself, once per tick.
 type measurements struct {
+	session *session
+
 	clientCount int
 	latency     time.Duration
 	lacksQuorum bool
@@ -25,8 +27,9 @@ type measurements struct {
 	writeTime  time.Duration
 }
 
-func (s *session) tickMeasurements() {
-	m, now := &s.measurements, s.config.Loop.Monotonic()
+func (m *measurements) tick() {
+	s := m.session
+	now := s.config.Loop.Monotonic()
 	if index := s.applied.Position.Index; index != m.appliedIndex {
 		if now-m.progressTime <= maxBusyGap {
 			s.replica.busyDeadline.Store(int64(now + busyTime))
@@ -37,7 +40,7 @@ func (s *session) tickMeasurements() {
 	needsLatency := s.replica.isBusy() || s.getWriteAge() > ProbeInterval
 	if (needsFollowers || needsLatency) && now-m.probeTime >= s.replica.GetProbeInterval() {
 		m.probeTime = now
-		s.probePeers()
+		m.probePeers()
 	}
 	if m.writeCount > 0 {
 		m.writeLatencies.Add(m.writeTime / time.Duration(m.writeCount))
@@ -45,8 +48,8 @@ func (s *session) tickMeasurements() {
 		m.writeLatencies.Add(age)
 	}
 	m.writeCount, m.writeTime = 0, 0
-	m.clientCount, m.latency = s.replica.clients.countActive(now), s.estimateLatency()
-	m.lacksQuorum = needsFollowers && !s.isMajority(1+len(s.listVotingPeers())-s.countUnreachablePeers())
+	m.clientCount, m.latency = s.replica.clients.countActive(now), m.estimateLatency()
+	m.lacksQuorum = needsFollowers && !s.isMajority(1+len(s.listVotingPeers())-m.countUnreachablePeers())
 }
 
 // getWriteAge returns how long the log write in progress has lasted, or 0.
@@ -58,9 +61,9 @@ func (s *session) getWriteAge() time.Duration {
 }
 
 // countUnreachablePeers returns the number of peers whose last probe failed.
-func (s *session) countUnreachablePeers() (count int) {
-	for _, id := range s.listVotingPeers() {
-		if roundTrips := s.peers[id].roundTrips; len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] >= callTimeout {
+func (m *measurements) countUnreachablePeers() (count int) {
+	for _, id := range m.session.listVotingPeers() {
+		if roundTrips := m.session.peers[id].roundTrips; len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] >= callTimeout {
 			count++
 		}
 	}
@@ -68,7 +71,8 @@ func (s *session) countUnreachablePeers() (count int) {
 }
 
 // probePeers measures round trips, which Raft has none of between followers.
-func (s *session) probePeers() {
+func (m *measurements) probePeers() {
+	s := m.session
 	startTime := s.config.Loop.Monotonic()
 	for _, id := range s.listVotingPeers() {
 		methodProbe.Go(s.config.Peers[id], &probeRequest{}, callTimeout, func(_ *probeReply, err error) {
@@ -83,7 +87,8 @@ func (s *session) probePeers() {
 
 // estimateLatency returns the duration of a log write plus that of a round trip to a quorum, or 0 if the
 // round trips are not known.
-func (s *session) estimateLatency() time.Duration {
+func (m *measurements) estimateLatency() time.Duration {
+	s := m.session
 	roundTrips := append(make([]time.Duration, 0, 5), 0) // The replica is part of the quorum.
 	for _, id := range s.listVotingPeers() {
 		if len(s.peers[id].roundTrips) == 0 {
@@ -92,5 +97,5 @@ func (s *session) estimateLatency() time.Duration {
 		roundTrips = append(roundTrips, slices.Min(s.peers[id].roundTrips)) // Only a lasting delay counts.
 	}
 	slices.Sort(roundTrips)
-	return s.measurements.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2]
+	return m.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2]
 }

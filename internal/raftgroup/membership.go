@@ -161,10 +161,11 @@ func (s *session) admitFromSender(m *raftpb.Message) bool {
 
 // overrideVoters changes the voters, from term on, if the surviving disks know only a membership that cannot continue:
 // the configuration lacks one of its voters, or a replica without a vote has the newest log.
-func (s *session) overrideVoters(term uint64) (isChanged bool) {
+func (rule *restartRule) overrideVoters(term uint64) (isChanged bool) {
+	s := rule.session
 	newestID, newest := s.config.ID, s.last
 	for _, id := range s.replica.peerIDs {
-		if reported := s.restart.queries[id].report; reported != nil {
+		if reported := rule.queries[id].report; reported != nil {
 			if order := reported.Last.Compare(newest); order > 0 || order == 0 && id < newestID {
 				newestID, newest = id, reported.Last
 			}
@@ -178,25 +179,29 @@ func (s *session) overrideVoters(term uint64) (isChanged bool) {
 	return true
 }
 
-// changeState paces the changes of one leader term.
-type changeState struct {
+// voterChanger paces the changes of one leader term.
+type voterChanger struct {
+	session *session
+
 	// awaitedIndex was the end of the log lagTicks ago, or is 0. It is no less than the index of a proposed membership.
 	awaitedIndex uint64
 	lagTicks     int
 	awaitedID    uint64
 }
 
-func (s *session) getVoterStatus() VoterStatus {
+func (c *voterChanger) getVoterStatus() VoterStatus {
+	s := c.session
 	return VoterStatus{
-		Count: s.getVoterCount(), TargetCount: s.replica.getTargetCount(), AwaitedID: s.change.awaitedID,
-		IsChanging: s.hardState.Membership.VoterCount != 0 && !s.isMembershipSettled() || s.applied.Position.Index < s.change.awaitedIndex,
+		Count: s.getVoterCount(), TargetCount: s.replica.getTargetCount(), AwaitedID: c.awaitedID,
+		IsChanging: s.hardState.Membership.VoterCount != 0 && !s.isMembershipSettled() || s.applied.Position.Index < c.awaitedIndex,
 	}
 }
 
-// tickMembershipChange runs on a leader. It takes the next step once all replicas that should vote are ready, keep up with
+// tick runs on a leader. It takes the next step once all replicas that should vote are ready, keep up with
 // the log and have the same target. Leaders with different cluster files thus do not undo each other's changes.
-func (s *session) tickMembershipChange() {
-	c, targetCount := &s.change, s.replica.getTargetCount()
+func (c *voterChanger) tick() {
+	s := c.session
+	targetCount := s.replica.getTargetCount()
 	if c.awaitedID = 0; !s.serving || s.isMembershipSettled() {
 		return
 	}
@@ -209,37 +214,39 @@ func (s *session) tickMembershipChange() {
 		return
 	}
 	if c.awaitedIndex > 0 && c.lagTicks <= leadership.MaxLagTicks {
-		s.proposeNextMembership(targetCount)
+		c.proposeNextMembership(targetCount)
 	}
 	c.awaitedIndex, c.lagTicks = s.last.Index, 0
 }
 
 // proposeNextMembership changes at most one voter, so that the quorums of successive memberships intersect. It leaves
 // the leader's own removal to its successor.
-func (s *session) proposeNextMembership(targetCount int) {
+func (c *voterChanger) proposeNextMembership(targetCount int) {
+	s := c.session
 	switch current := s.hardState.Membership; {
 	case s.config.ID > uint64(targetCount):
 		s.transferLeadership()
 	case current.VoterCount < targetCount && current.IsGrowing:
-		s.proposeMembership(wal.Membership{VoterCount: current.VoterCount + 1})
+		c.proposeMembership(wal.Membership{VoterCount: current.VoterCount + 1})
 	case current.VoterCount < targetCount:
-		s.proposeMembership(wal.Membership{VoterCount: current.VoterCount, IsGrowing: true})
+		c.proposeMembership(wal.Membership{VoterCount: current.VoterCount, IsGrowing: true})
 	default:
-		s.proposeMembership(wal.Membership{VoterCount: max(current.VoterCount-1, targetCount)})
+		c.proposeMembership(wal.Membership{VoterCount: max(current.VoterCount-1, targetCount)})
 	}
 }
 
 // recordFirstMembership makes the voters of a new group, or of one from an earlier release, independent of its configuration.
 // It also records those of an override, which no entry has.
-func (s *session) recordFirstMembership() {
-	if s.hardState.Membership.Position.Index == 0 && s.change.awaitedIndex == 0 && s.applied.Position.Term == s.leaderTerm {
-		s.proposeMembership(wal.Membership{VoterCount: s.getVoterCount()})
+func (c *voterChanger) recordFirstMembership() {
+	s := c.session
+	if s.hardState.Membership.Position.Index == 0 && c.awaitedIndex == 0 && s.applied.Position.Term == s.leaderTerm {
+		c.proposeMembership(wal.Membership{VoterCount: s.getVoterCount()})
 	}
 }
 
-func (s *session) proposeMembership(next wal.Membership) {
-	if s.proposeEntry(append(wal.StartEntry(nil, wal.EntryMembership), rpc.Encode(&next)...), &pendingEntry{}) {
-		s.change.awaitedIndex = s.last.Index
+func (c *voterChanger) proposeMembership(next wal.Membership) {
+	if c.session.proposals.proposeEntry(append(wal.StartEntry(nil, wal.EntryMembership), rpc.Encode(&next)...), &pendingEntry{}) {
+		c.awaitedIndex = c.session.last.Index
 	}
 }
 

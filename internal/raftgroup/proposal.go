@@ -37,6 +37,8 @@ type pendingEntry struct {
 
 // proposalQueue holds the unanswered requests of the current leader term, each list in order.
 type proposalQueue struct {
+	session *session
+
 	open           pendingEntry // not yet given to Raft
 	data           []byte       // the entry for open.commands
 	flushScheduled bool
@@ -53,12 +55,11 @@ type proposalQueue struct {
 	pendingCount, pendingBytes int
 }
 
-func (s *session) enqueueCommand(command []byte, done func(any, error)) error {
-	queue := &s.proposals
+func (queue *proposalQueue) enqueueCommand(command []byte, done func(any, error)) error {
 	if len(command) > MaxCommandBytes {
 		return fmt.Errorf("%w: command of %d bytes exceeds the limit of %d", rpc.ErrRejected, len(command), MaxCommandBytes)
 	}
-	if err := s.admitRequest(); err != nil {
+	if err := queue.admitRequest(); err != nil {
 		return err
 	}
 	if len(queue.open.commands) == 0 {
@@ -69,22 +70,21 @@ func (s *session) enqueueCommand(command []byte, done func(any, error)) error {
 	queue.open.byteCount += len(command)
 	queue.pendingBytes += len(command)
 	if len(queue.data) >= fullEntryBytes {
-		s.flushProposals()
-		s.post(func() {}) // Hands the entry to the log and the followers.
+		queue.flushRequests()
+		queue.session.post(func() {}) // Hands the entry to the log and the followers.
 	}
 	return nil
 }
 
-func (s *session) enqueueRead(done func(error)) error {
-	if err := s.admitRequest(); err != nil {
+func (queue *proposalQueue) enqueueRead(done func(error)) error {
+	if err := queue.admitRequest(); err != nil {
 		return err
 	}
-	s.proposals.open.reads = append(s.proposals.open.reads, done)
+	queue.open.reads = append(queue.open.reads, done)
 	return nil
 }
 
-func (s *session) admitRequest() error {
-	queue := &s.proposals
+func (queue *proposalQueue) admitRequest() error {
 	if queue.pendingCount >= maxPendingCount || queue.pendingBytes >= maxPendingBytes {
 		return fmt.Errorf("%w: %d requests with %d bytes await the group", rpc.ErrOverloaded, queue.pendingCount, queue.pendingBytes)
 	}
@@ -95,28 +95,29 @@ func (s *session) admitRequest() error {
 	queue.flushScheduled = true
 	flush := func() {
 		queue.flushScheduled = false
-		s.flushProposals()
+		queue.flushRequests()
 	}
-	if delay := s.getFlushDelay(); delay > 0 {
-		s.after(delay, flush)
+	if delay := queue.getFlushDelay(); delay > 0 {
+		queue.session.after(delay, flush)
 	} else {
-		s.post(flush)
+		queue.session.post(flush)
 	}
 	return nil
 }
 
-func (s *session) getFlushDelay() time.Duration {
+func (queue *proposalQueue) getFlushDelay() time.Duration {
+	s := queue.session
 	if s.config.GetBatchDelay != nil {
 		if delay := s.config.GetBatchDelay(); delay > 0 {
 			return delay
 		}
 	}
-	return s.proposals.nextFlushTime - s.config.Loop.Monotonic()
+	return queue.nextFlushTime - s.config.Loop.Monotonic()
 }
 
-// flushProposals turns the open requests into one Raft entry or, without commands, one ReadIndex.
-func (s *session) flushProposals() {
-	queue := &s.proposals
+// flushRequests turns the open requests into one Raft entry or, without commands, one ReadIndex.
+func (queue *proposalQueue) flushRequests() {
+	s := queue.session
 	requestCount := queue.open.countRequests()
 	if requestCount == 0 {
 		return
@@ -127,7 +128,7 @@ func (s *session) flushProposals() {
 	queue.pendingBytes -= pending.byteCount
 	queue.nextFlushTime = s.config.Loop.Monotonic() + min(time.Duration(requestCount)*lingerPerRequest, s.config.Limits.MaxLinger)
 	if len(pending.commands) > 0 {
-		s.proposeEntry(queue.data, pending)
+		queue.proposeEntry(queue.data, pending)
 		return
 	}
 	queue.lastReadNumber++
@@ -140,28 +141,28 @@ func (s *session) flushProposals() {
 
 func (p *pendingEntry) countRequests() int { return len(p.commands) + len(p.reads) }
 
-func (q *proposalQueue) adjustPendingTotals(pending *pendingEntry, sign int) {
-	q.pendingCount += sign * pending.countRequests()
-	q.pendingBytes += sign * pending.byteCount
+func (queue *proposalQueue) adjustPendingTotals(pending *pendingEntry, sign int) {
+	queue.pendingCount += sign * pending.countRequests()
+	queue.pendingBytes += sign * pending.byteCount
 }
 
 // proposeEntry appends data, which Raft copies, to the leader's log.
-func (s *session) proposeEntry(data []byte, pending *pendingEntry) (accepted bool) {
-	if s.node.Propose(wal.FinishEntry(data, s.proposals.link)) != nil { // Leadership is being transferred.
-		s.failRequests(pending, s.makeNotLeaderError())
+func (queue *proposalQueue) proposeEntry(data []byte, pending *pendingEntry) (accepted bool) {
+	s := queue.session
+	if s.node.Propose(wal.FinishEntry(data, queue.link)) != nil { // Leadership is being transferred.
+		queue.failRequests(pending, s.makeNotLeaderError())
 		return false
 	}
 	header, _ := wal.SplitEntry(data)
-	s.last, s.proposals.link = wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}, header.Checksum
+	s.last, queue.link = wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}, header.Checksum
 	pending.index = s.last.Index
-	s.proposals.proposed = append(s.proposals.proposed, pending)
-	s.proposals.adjustPendingTotals(pending, +1)
+	queue.proposed = append(queue.proposed, pending)
+	queue.adjustPendingTotals(pending, +1)
 	s.replica.metrics.entries.Inc()
 	return true
 }
 
-func (s *session) confirmReads(states []raft.ReadState) {
-	queue := &s.proposals
+func (queue *proposalQueue) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		if len(queue.unconfirmedReads) > 0 && queue.unconfirmedReads[0].index == binary.LittleEndian.Uint64(state.RequestCtx) {
 			pending := popPending(&queue.unconfirmedReads)
@@ -169,37 +170,36 @@ func (s *session) confirmReads(states []raft.ReadState) {
 			queue.confirmedReads = append(queue.confirmedReads, pending)
 		}
 	}
-	s.completeReads()
+	queue.completeReads()
 }
 
 // completeReads also needs the archive's confirmation, because a quorum of a rolled-back or copied group proves nothing.
-func (s *session) completeReads() {
-	queue := &s.proposals
+func (queue *proposalQueue) completeReads() {
+	s := queue.session
 	for len(queue.confirmedReads) > 0 && queue.confirmedReads[0].index <= s.applied.Position.Index &&
 		(!s.applied.Archive.IsActive || queue.confirmedReads[0].archiveCall <= s.archiver.confirmedCall) {
-		s.completeRequests(popPending(&queue.confirmedReads), nil)
+		queue.completeRequests(popPending(&queue.confirmedReads), nil)
 	}
 }
 
 // completePending answers the requests that waited for the entry just applied.
-func (s *session) completePending(results []any) {
-	queue := &s.proposals
-	if len(queue.proposed) > 0 && queue.proposed[0].index == s.applied.Position.Index {
-		s.completeRequests(popPending(&queue.proposed), results)
+func (queue *proposalQueue) completePending(results []any) {
+	if len(queue.proposed) > 0 && queue.proposed[0].index == queue.session.applied.Position.Index {
+		queue.completeRequests(popPending(&queue.proposed), results)
 	}
-	s.completeReads()
+	queue.completeReads()
 }
 
-func (s *session) completeRequests(pending *pendingEntry, results []any) {
-	s.proposals.adjustPendingTotals(pending, -1)
+func (queue *proposalQueue) completeRequests(pending *pendingEntry, results []any) {
+	queue.adjustPendingTotals(pending, -1)
 	// If a callback halts the replica or panics, the remaining callers must not read State.
-	defer func() { s.failRequests(pending, errLeadershipLost) }()
-	for i := 0; len(pending.commands) > 0 && !s.detached; i++ {
+	defer func() { queue.failRequests(pending, errLeadershipLost) }()
+	for i := 0; len(pending.commands) > 0 && !queue.session.detached; i++ {
 		done := pending.commands[0]
 		pending.commands = pending.commands[1:]
 		done(results[i], nil)
 	}
-	for len(pending.reads) > 0 && !s.detached {
+	for len(pending.reads) > 0 && !queue.session.detached {
 		done := pending.reads[0]
 		pending.reads = pending.reads[1:]
 		done(nil)
@@ -213,24 +213,24 @@ func popPending(list *[]*pendingEntry) *pendingEntry {
 }
 
 // failPending ends the requests of a leader term.
-func (s *session) failPending() {
-	queue := s.proposals
-	s.proposals = proposalQueue{lastReadNumber: queue.lastReadNumber, link: queue.link}
-	for _, list := range [][]*pendingEntry{queue.confirmedReads, queue.unconfirmedReads, queue.proposed} {
+func (queue *proposalQueue) failPending() {
+	ended := *queue
+	*queue = proposalQueue{session: queue.session, lastReadNumber: ended.lastReadNumber, link: ended.link}
+	for _, list := range [][]*pendingEntry{ended.confirmedReads, ended.unconfirmedReads, ended.proposed} {
 		for _, pending := range list {
-			s.failRequests(pending, errLeadershipLost)
+			queue.failRequests(pending, errLeadershipLost)
 		}
 	}
-	s.failRequests(&queue.open, s.makeNotLeaderError())
+	queue.failRequests(&ended.open, queue.session.makeNotLeaderError())
 }
 
 // failRequests answers commands with commandError. A read had no effect and belongs to the leader.
-func (s *session) failRequests(pending *pendingEntry, commandError error) {
+func (queue *proposalQueue) failRequests(pending *pendingEntry, commandError error) {
 	if pending.countRequests() == 0 {
 		return
 	}
-	readError := s.makeNotLeaderError()
-	s.config.Loop.Post(func() {
+	readError := queue.session.makeNotLeaderError()
+	queue.session.config.Loop.Post(func() {
 		for _, done := range pending.commands {
 			done(nil, commandError)
 		}

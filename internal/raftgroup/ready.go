@@ -14,8 +14,8 @@ import (
 func (s *session) processReady() {
 	for s.node != nil && !s.detached {
 		if s.archiver != nil {
-			s.recordFirstMembership()
-			s.advanceArchiver()
+			s.change.recordFirstMembership()
+			s.archiver.advance()
 		}
 		if s.detached || s.node == nil {
 			return
@@ -35,8 +35,8 @@ func (s *session) processReady() {
 			}
 		}
 		s.observeRole(ready.SoftState)
-		s.confirmReads(ready.ReadStates)
-		s.scheduleApply()
+		s.proposals.confirmReads(ready.ReadStates)
+		s.release.scheduleApply()
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *session) acceptAppend(m *raftpb.Message) {
 	}
 	s.trackEntries(request.entries)
 	s.enqueueWrite(request)
-	s.checkFloor()
+	s.restart.checkFloor()
 }
 
 func (s *session) deliverResponses(m *raftpb.Message) {

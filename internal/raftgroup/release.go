@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
-// releaseState holds committed entries back until they may be applied. Replies and signatures come from
+// releaser holds committed entries back until they may be applied. Replies and signatures come from
 // applied state, so this is what keeps the group from revealing anything that its archive lacks.
 //
 // An entry is released once it is committed and either
@@ -20,7 +20,9 @@ import (
 //   - a committed wal.EntrySuspend or wal.EntryGeneration precedes or follows it, with no wal.EntryResume in between.
 //
 // The leader decides that, and tells each follower the identity of its last released entry.
-type releaseState struct {
+type releaser struct {
+	session *session
+
 	// index is the last released entry. It never exceeds Raft's commit index, so Raft replaces no released entry.
 	index uint64
 	// awaitedIndex is that of the last notice that has waited for a write.
@@ -64,38 +66,40 @@ func (s *session) getCommitIndex() uint64 {
 }
 
 // hasReleasedBacklog reports whether any entry could be applied now.
-func (s *session) hasReleasedBacklog() bool { return s.release.index > s.applied.Position.Index }
+func (r *releaser) hasReleasedBacklog() bool { return r.index > r.session.applied.Position.Index }
 
-// releaseAsLeader releases what the archive or a suspension permits.
-func (s *session) releaseAsLeader() {
+// releaseEntries releases what the archive or a suspension permits.
+func (a *archiver) releaseEntries() {
+	s := a.session
 	_, suspendedIndex := s.projectArchiveRecord(s.getCommitIndex())
-	s.releaseUpTo(max(suspendedIndex, s.archiver.archivedIndex))
+	s.release.releaseUpTo(max(suspendedIndex, a.archivedIndex))
 }
 
-func (s *session) releaseUpTo(index uint64) {
-	s.release.index = max(s.release.index, index)
-	s.scheduleApply()
+func (r *releaser) releaseUpTo(index uint64) {
+	r.index = max(r.index, index)
+	r.scheduleApply()
 }
 
 // scheduleApply applies the released entries in a separate event, so that a long backlog does not delay
 // heartbeats. Raft hands out no more than maxMessageBytes of entries until they are applied.
-func (s *session) scheduleApply() {
-	if !s.release.isScheduled && s.countReleasedEntries() > 0 {
-		s.release.isScheduled = true
-		s.post(s.applyReleasedEntries)
+func (r *releaser) scheduleApply() {
+	if !r.isScheduled && r.countReleasedEntries() > 0 {
+		r.isScheduled = true
+		r.session.post(r.applyReleasedEntries)
 	}
 }
 
 // countReleasedEntries includes the held entries that a snapshot has covered.
-func (s *session) countReleasedEntries() int {
-	lastIndex := max(s.release.index, s.applied.Position.Index)
-	return sort.Search(len(s.release.held), func(i int) bool { return s.release.held[i].GetIndex() > lastIndex })
+func (r *releaser) countReleasedEntries() int {
+	lastIndex := max(r.index, r.session.applied.Position.Index)
+	return sort.Search(len(r.held), func(i int) bool { return r.held[i].GetIndex() > lastIndex })
 }
 
-func (s *session) applyReleasedEntries() {
-	release, node := &s.release, s.node
-	entries := release.held[:s.countReleasedEntries()]
-	release.isScheduled, release.held = false, release.held[len(entries):]
+func (r *releaser) applyReleasedEntries() {
+	s := r.session
+	node := s.node
+	entries := r.held[:r.countReleasedEntries()]
+	r.isScheduled, r.held = false, r.held[len(entries):]
 	for _, entry := range entries {
 		if entry.GetIndex() > s.applied.Position.Index && (!s.applyAndComplete(entry) || s.node != node) {
 			return
@@ -108,10 +112,11 @@ func (s *session) applyReleasedEntries() {
 
 // queueReleaseNotices tells each follower the last released entry that it has been sent. A notice is repeated with
 // all other messages until the follower has applied it, and follows them, because it counts only up to the commit index.
-func (s *session) queueReleaseNotices() {
+func (r *releaser) queueReleaseNotices() {
+	s := r.session
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := s.peers[id]
-		released, _ := s.log.GetEntryID(min(s.release.index, progress.Next-1))
+		released, _ := s.log.GetEntryID(min(r.index, progress.Next-1))
 		if peer == nil || s.config.Peers[id] == nil || progress.Match == 0 || released.Index <= peer.applied {
 			return
 		}
@@ -126,32 +131,34 @@ func (s *session) queueReleaseNotices() {
 }
 
 // receiveReleaseNotice considers notice once its entry is durable.
-func (s *session) receiveReleaseNotice(m *message) {
+func (r *releaser) receiveReleaseNotice(m *message) {
+	s := r.session
 	notice := wal.EntryID{Term: m.LogTerm, Index: m.Index, Checksum: uint32(m.Commit)}
-	if node := s.node; s.writes.busy && notice.Index > max(s.log.GetLast().Index, s.release.awaitedIndex) && notice.Index <= s.last.Index {
-		s.release.awaitedIndex = notice.Index
+	if node := s.node; s.writes.busy && notice.Index > max(s.log.GetLast().Index, r.awaitedIndex) && notice.Index <= s.last.Index {
+		r.awaitedIndex = notice.Index
 		s.enqueueWrite(writeRequest{done: func() {
 			if s.node == node {
-				s.acceptReleaseNotice(notice)
+				r.acceptReleaseNotice(notice)
 			}
 		}})
 	}
-	s.acceptReleaseNotice(notice)
+	r.acceptReleaseNotice(notice)
 }
 
 // acceptReleaseNotice is safe with a notice of any age and sender, because it names a whole log.
-func (s *session) acceptReleaseNotice(notice wal.EntryID) {
-	if s.download != nil || notice.Index <= max(s.release.index, s.applied.Position.Index) || notice.Index > s.getCommitIndex() {
+func (r *releaser) acceptReleaseNotice(notice wal.EntryID) {
+	s := r.session
+	if s.download != nil || notice.Index <= max(r.index, s.applied.Position.Index) || notice.Index > s.getCommitIndex() {
 		return
 	}
 	// The durable log may end with entries that a queued write replaces.
 	if own, _ := s.log.GetEntryID(notice.Index); own.Term != notice.Term || s.findTerm(notice.Index) != notice.Term {
 		return
 	} else if !wal.IsChecksumCompatible(own.Checksum, notice.Checksum) {
-		s.requestReplay(fmt.Sprintf("the leader has released another entry at %v", wal.Position{Term: own.Term, Index: own.Index}))
+		s.replay.requestReplay(fmt.Sprintf("the leader has released another entry at %v", wal.Position{Term: own.Term, Index: own.Index}))
 		return
 	}
-	s.releaseUpTo(notice.Index)
+	r.releaseUpTo(notice.Index)
 }
 
 // logRelation is how a log relates to an entry from elsewhere.

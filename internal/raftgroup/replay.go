@@ -29,7 +29,7 @@ const (
 	replayReadTimeout     = time.Minute
 )
 
-// replayState brings a replica up to the head of the archive. The archive holds only committed entries, so a
+// replayer brings a replica up to the head of the archive. The archive holds only committed entries, so a
 // replica may adopt them at any time, without a leader, in place of any others. It does so
 //
 //   - before it joins, unless a running majority vouches for the group's state,
@@ -37,7 +37,9 @@ const (
 //   - whenever it has had no leader for a while, because the entries of a lost history may keep it from following one.
 //
 // Its Raft node is stopped meanwhile. The term, the vote and the floor stay.
-type replayState struct {
+type replayer struct {
+	session *session
+
 	// isNeeded means that the restart rule waits for a result.
 	isNeeded bool
 	// isRollback means that the group has run on a state that the archive contradicts, so a new history must start.
@@ -64,64 +66,67 @@ type replayResult struct {
 	time    time.Duration
 }
 
-// tickReplay runs on a replica that does not lead.
-func (s *session) tickReplay() {
-	replay, health := &s.replay, &s.archiveHealth
-	if s.leaderID != raft.None && !replay.isRollback {
-		replay.waitTicks, health.failedTicks, health.lastError, health.cause = replayIntervalTicks, 0, nil, ""
-		s.probeArchive()
+// tick runs on a replica that does not lead.
+func (p *replayer) tick() {
+	s := p.session
+	health := &s.archiveHealth
+	if s.leaderID != raft.None && !p.isRollback {
+		p.waitTicks, health.failedTicks, health.lastError, health.cause = replayIntervalTicks, 0, nil, ""
+		p.probeArchive()
 		return
 	}
-	if replay.waitTicks--; replay.isLocating || health.lastError != nil {
+	if p.waitTicks--; p.isLocating || health.lastError != nil {
 		health.failedTicks++
 	}
-	if replay.waitTicks <= 0 && (replay.isNeeded || replay.isRollback || s.node != nil) {
-		s.compareWithArchive()
+	if p.waitTicks <= 0 && (p.isNeeded || p.isRollback || s.node != nil) {
+		p.compareWithArchive()
 	}
 }
 
 // probeArchive lets a follower take over from a leader that alone cannot reach the archive.
-func (s *session) probeArchive() {
-	if s.applied.Archive.IsActive {
-		s.archiveHealth.isReachable = false
-	} else if s.replay.probeTicks++; s.replay.probeTicks%replayIntervalTicks == 0 {
-		s.compareWithArchive()
+func (p *replayer) probeArchive() {
+	if p.session.applied.Archive.IsActive {
+		p.session.archiveHealth.isReachable = false
+	} else if p.probeTicks++; p.probeTicks%replayIntervalTicks == 0 {
+		p.compareWithArchive()
 	}
 }
 
 // requestReplay follows evidence that the replica's group was rolled back or copied while it ran.
-func (s *session) requestReplay(cause string) {
-	if !s.replay.isRollback {
-		s.config.Logger.Warn("the group has lost entries that are archived", "cause", cause)
-		s.replay.isRollback, s.replay.waitTicks = true, 0
+func (p *replayer) requestReplay(cause string) {
+	if !p.isRollback {
+		p.session.config.Logger.Warn("the group has lost entries that are archived", "cause", cause)
+		p.isRollback, p.waitTicks = true, 0
 	}
 }
 
 // hasConsultedArchive reports whether the restart rule may take a floor although no running majority vouches for it.
-func (s *session) hasConsultedArchive(summary *roundSummary) bool {
+func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
+	s := p.session
 	// An override on another replica has replayed what it could, and has given up the rest.
 	if s.config.Archive == nil || summary.highest.PendingOverride != 0 && !s.restart.overridden {
-		s.replay.isNeeded = false
+		p.isNeeded = false
 		return true
 	}
-	if s.replay.reportedGeneration = summary.generation; !s.replay.isNeeded {
-		s.replay.isNeeded = true
-		s.compareWithArchive()
+	if p.reportedGeneration = summary.generation; !p.isNeeded {
+		p.isNeeded = true
+		p.compareWithArchive()
 	}
 	// Only the archive can tell a new group from one that has lost every disk.
-	return s.replay.result != nil || s.archiveHealth.failedTicks >= archiveStartTicks && (summary.hasEntries || s.restart.overridden)
+	return p.result != nil || s.archiveHealth.failedTicks >= archiveStartTicks && (summary.hasEntries || s.restart.overridden)
 }
 
 // isArchiveComplete reports whether the replica has replayed an archive that has all that the reporting replicas may have revealed.
-func (s *session) isArchiveComplete(summary *roundSummary) bool {
-	result := s.replay.result
+func (p *replayer) isArchiveComplete(summary *roundSummary) bool {
+	result := p.result
 	return result != nil && result.problem == "" && result.head.Generation != 0 && !result.head.IsSuspended &&
 		result.head.Generation >= summary.generation && result.head.Last.Index >= summary.releasedIndex
 }
 
 // describeArchive returns why the archive does not make up for lost disks.
-func (s *session) describeArchive() string {
-	switch result := s.replay.result; {
+func (p *replayer) describeArchive() string {
+	s := p.session
+	switch result := p.result; {
 	case s.config.Archive == nil:
 		return "the group has no archive"
 	case s.archiveHealth.lastError != nil:
@@ -137,64 +142,67 @@ func (s *session) describeArchive() string {
 }
 
 // findReplayProblem returns why a replay cannot reach head, as far as that is known, or "".
-func (s *session) findReplayProblem(head walarchive.Head) string {
-	if !head.IsDamaged && s.relateEntry(head.Last) == relationConflicting && !s.isSupersededBy(head.Generation) && !s.isUncheckedBeyond(head) {
-		return replayProblemPrefix + s.makeConflictError(head).Error()
+func (p *replayer) findReplayProblem(head walarchive.Head) string {
+	if !head.IsDamaged && p.session.relateEntry(head.Last) == relationConflicting && !p.isSupersededBy(head.Generation) && !p.isUncheckedBeyond(head) {
+		return replayProblemPrefix + p.makeConflictError(head).Error()
 	}
-	if result := s.replay.result; result != nil && result.head == head && s.config.Loop.Monotonic()-result.time < replayProblemLifetime {
+	if result := p.result; result != nil && result.head == head && p.session.config.Loop.Monotonic()-result.time < replayProblemLifetime {
 		return result.problem
 	}
 	return ""
 }
 
-func (s *session) compareWithArchive() {
-	replay, health := &s.replay, &s.archiveHealth
-	if s.config.Archive == nil || replay.isLocating || replay.run != nil {
+func (p *replayer) compareWithArchive() {
+	s := p.session
+	health := &s.archiveHealth
+	if s.config.Archive == nil || p.isLocating || p.run != nil {
 		return
 	}
-	replay.isLocating = true
+	p.isLocating = true
 	var head walarchive.Head
 	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) (err error) {
 		head, err = s.config.Archive.FindHead(ctx)
 		return err
 	}, func(err error) {
-		if replay.isLocating, replay.waitTicks = false, archiveRetryTicks; err != nil {
+		if p.isLocating, p.waitTicks = false, archiveRetryTicks; err != nil {
 			health.lastError, health.cause, health.isReachable = err, err.Error(), false
 			return
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
 		switch isJoining := s.restart.hasFloor && s.node == nil; {
-		case isJoining || s.download != nil && (!s.download.complete || s.download.accepted) || s.leaderID != raft.None && !replay.isRollback:
-		case head.Generation != 0 && head == s.replica.supersededHead && !replay.isRollback:
-			s.recordReplayResult(head, "the archive has a history that an operator has given up")
-		case !replay.isRollback && s.isOverrideUnarchived(head):
-			s.recordReplayResult(head, "the archive precedes an override")
-		case !replay.isRollback && !s.writes.busy && s.hasArchiveHead(head):
-			s.recordReplayResult(head, "")
+		case isJoining || s.download != nil && (!s.download.complete || s.download.accepted) || s.leaderID != raft.None && !p.isRollback:
+		case head.Generation != 0 && head == s.replica.supersededHead && !p.isRollback:
+			p.recordReplayResult(head, "the archive has a history that an operator has given up")
+		case !p.isRollback && p.isOverrideUnarchived(head):
+			p.recordReplayResult(head, "the archive precedes an override")
+		case !p.isRollback && !s.writes.busy && p.hasArchiveHead(head):
+			p.recordReplayResult(head, "")
 		default:
-			s.startReplay(head)
+			p.startReplay(head)
 		}
 	})
 }
 
 // isOverrideUnarchived reports whether the replica has joined with an override that no generation of the archive follows yet.
 // The override has replayed what the group keeps, so head may only add entries that the operator has discarded.
-func (s *session) isOverrideUnarchived(head walarchive.Head) bool {
+func (p *replayer) isOverrideUnarchived(head walarchive.Head) bool {
+	s := p.session
 	return s.node != nil && s.hardState.Override > s.applied.Override && max(head.Generation, head.Last.Term) < s.hardState.Override-1
 }
 
-func (s *session) startReplay(head walarchive.Head) {
+func (p *replayer) startReplay(head walarchive.Head) {
 	run := &replayRun{head: head, generation: head.Generation}
-	s.replay.run = run
-	s.abortDownload() // A complete one waits for a leader, which may not come.
-	s.stopNode(func() { s.continueReplay(run) })
+	p.run = run
+	p.session.abortDownload() // A complete one waits for a leader, which may not come.
+	p.session.stopNode(func() { p.continueReplay(run) })
 }
 
 // hasArchiveHead reports whether the durable log leaves nothing to replay.
-func (s *session) hasArchiveHead(head walarchive.Head) bool {
+func (p *replayer) hasArchiveHead(head walarchive.Head) bool {
+	s := p.session
 	record, _ := s.projectArchiveRecord(s.log.GetLast().Index)
 	switch {
-	case head.Generation == 0 || head.Generation < max(s.applied.Archive.Generation, s.replay.reportedGeneration):
+	case head.Generation == 0 || head.Generation < max(s.applied.Archive.Generation, p.reportedGeneration):
 		return true
 	case head.IsDamaged:
 		return false
@@ -202,66 +210,68 @@ func (s *session) hasArchiveHead(head walarchive.Head) bool {
 	return head.Generation <= record.Generation && s.relateEntry(head.Last) <= relationCompacted
 }
 
-func (s *session) recordReplayResult(head walarchive.Head, problem string) {
-	s.replay.result = &replayResult{head: head, problem: problem, time: s.config.Loop.Monotonic()}
-	s.replay.waitTicks = replayIntervalTicks
+func (p *replayer) recordReplayResult(head walarchive.Head, problem string) {
+	p.result = &replayResult{head: head, problem: problem, time: p.session.config.Loop.Monotonic()}
+	p.waitTicks = replayIntervalTicks
 }
 
 // continueReplay takes the next step of run. No write is in progress.
-func (s *session) continueReplay(run *replayRun) {
+func (p *replayer) continueReplay(run *replayRun) {
+	s := p.session
 	switch head, applied := run.head, s.applied.Position; {
-	case s.hasArchiveHead(head):
-		s.finishReplay(run, nil)
-	case applied.Index >= s.getLastReplayedIndex():
-		s.finishReplay(run, errEntriesDiscarded)
+	case p.hasArchiveHead(head):
+		p.finishReplay(run, nil)
+	case applied.Index >= p.getLastReplayedIndex():
+		p.finishReplay(run, errEntriesDiscarded)
 	case !head.IsDamaged && run.generation == head.Generation && s.relateEntry(head.Last) == relationConflicting:
-		s.resolveArchiveConflict(run)
+		p.resolveArchiveConflict(run)
 	case head.IsDamaged && run.generation == head.Generation && s.applied.Archive.Generation == head.Generation && applied.Index+1 >= head.FirstIndex:
-		s.finishReplay(run, fmt.Errorf("%w: its last object, from index %d", walarchive.ErrDamaged, head.FirstIndex))
+		p.finishReplay(run, fmt.Errorf("%w: its last object, from index %d", walarchive.ErrDamaged, head.FirstIndex))
 	default:
-		s.replayLog(run)
+		p.replayLog(run)
 	}
 }
 
-func (s *session) getLastReplayedIndex() uint64 {
-	return cmp.Or(s.replica.lastKeptIndex.Load(), math.MaxUint64)
+func (p *replayer) getLastReplayedIndex() uint64 {
+	return cmp.Or(p.session.replica.lastKeptIndex.Load(), math.MaxUint64)
 }
 
 // finishReplay starts the Raft node again, if the replica had joined.
-func (s *session) finishReplay(run *replayRun, err error) {
-	replay := &s.replay
-	replay.run = nil
+func (p *replayer) finishReplay(run *replayRun, err error) {
+	s := p.session
+	p.run = nil
 	switch {
 	case err == nil:
 		s.config.Logger.Info("the replica has all entries of the archive", "last", s.last)
-		s.recordReplayResult(run.head, "")
+		p.recordReplayResult(run.head, "")
 	case errors.Is(err, walarchive.ErrDamaged) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded):
 		s.config.Logger.Error("replaying the archive failed", "error", err)
-		s.recordReplayResult(run.head, replayProblemPrefix+err.Error())
+		p.recordReplayResult(run.head, replayProblemPrefix+err.Error())
 	default:
 		s.config.Logger.Warn("replaying the archive failed; retrying", "error", err)
-		s.recordReplayResult(run.head, "reading the archive failed: "+err.Error())
-		replay.waitTicks = archiveRetryTicks
+		p.recordReplayResult(run.head, "reading the archive failed: "+err.Error())
+		p.waitTicks = archiveRetryTicks
 	}
 	if s.restart.queries = nil; !s.restart.hasFloor {
 		return
 	}
-	if replay.isRollback {
+	if p.isRollback {
 		s.hardState.Term, s.hardState.Vote = s.makeHistoryTerm(s.hardState.Term), raft.None
 	}
-	replay.isRollback = false
+	p.isRollback = false
 	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: s.startNode})
 }
 
 // isSupersededBy reports whether generation began after the applied state's history. If the two conflict, an operator has
 // given up that history. In any other conflict, the group has continued on old disks without its archive.
-func (s *session) isSupersededBy(generation uint64) bool {
-	return generation > s.applied.Archive.Generation && s.applied.Position.Term <= generation
+func (p *replayer) isSupersededBy(generation uint64) bool {
+	return generation > p.session.applied.Archive.Generation && p.session.applied.Position.Term <= generation
 }
 
 // isUncheckedBeyond reports whether the group has started on old disks without its archive, and has revealed nothing since,
 // while head is that of a complete archive of the last checked history or a later one. The archive then wins a conflict.
-func (s *session) isUncheckedBeyond(head walarchive.Head) bool {
+func (p *replayer) isUncheckedBeyond(head walarchive.Head) bool {
+	s := p.session
 	checker, isChecker := s.config.StateMachine.(HistoryChecker)
 	if !isChecker || head.IsDamaged || head.IsSuspended || s.applied.Archive.IsActive {
 		return false
@@ -271,24 +281,25 @@ func (s *session) isUncheckedBeyond(head walarchive.Head) bool {
 	return historyID != checkedID && head.Last.Term >= checkedID
 }
 
-func (s *session) makeConflictError(head walarchive.Head) error {
-	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, s.applied.Position, wal.Position{Term: head.Last.Term, Index: head.Last.Index})
+func (p *replayer) makeConflictError(head walarchive.Head) error {
+	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, p.session.applied.Position, wal.Position{Term: head.Last.Term, Index: head.Last.Index})
 }
 
 // resolveArchiveConflict handles applied entries that the archive's history lacks.
-func (s *session) resolveArchiveConflict(run *replayRun) {
-	if !s.isSupersededBy(run.generation) && !s.isUncheckedBeyond(run.head) {
-		s.finishReplay(run, s.makeConflictError(run.head))
+func (p *replayer) resolveArchiveConflict(run *replayRun) {
+	if !p.isSupersededBy(run.generation) && !p.isUncheckedBeyond(run.head) {
+		p.finishReplay(run, p.makeConflictError(run.head))
 		return
 	}
-	s.failWithOtherHistory()
-	s.replica.unusable.archiveEnd = wal.Position{Term: run.head.Last.Term, Index: run.head.Last.Index}
+	p.session.failWithOtherHistory()
+	p.session.replica.unusable.archiveEnd = wal.Position{Term: run.head.Last.Term, Index: run.head.Last.Index}
 }
 
 // replayLog stores and applies the archived entries that follow the applied one.
 //
 // Recovery: they are written like any others, so a crash leaves an old disk.
-func (s *session) replayLog(run *replayRun) {
+func (p *replayer) replayLog(run *replayRun) {
+	s := p.session
 	applied := s.applied.Position
 	var batch walarchive.Batch
 	s.runArchiveCall(s.ctx, replayReadTimeout, func(ctx context.Context) (err error) {
@@ -296,36 +307,37 @@ func (s *session) replayLog(run *replayRun) {
 		return err
 	}, func(err error) {
 		if errors.Is(err, walarchive.ErrPruned) || errors.Is(err, walarchive.ErrDamaged) {
-			s.replaySnapshot(run, err)
+			p.replaySnapshot(run, err)
 			return
 		} else if err != nil {
-			s.finishReplay(run, err)
+			p.finishReplay(run, err)
 			return
 		}
 		var entries, missing []*raftpb.Entry
 		id := batch.Previous
 		for _, archived := range batch.Entries {
 			if id.Index == applied.Index && s.relateEntry(id) != relationContained {
-				s.resolveArchiveConflict(run)
+				p.resolveArchiveConflict(run)
 				return
 			}
 			header, _ := wal.SplitEntry(archived.Data)
 			id = wal.EntryID{Term: archived.Term, Index: id.Index + 1, Checksum: header.ChainChecksum(id.Checksum)}
-			if id.Index > applied.Index && id.Index <= s.getLastReplayedIndex() {
+			if id.Index > applied.Index && id.Index <= p.getLastReplayedIndex() {
 				entries = append(entries, wal.MakeEntry(wal.Position{Term: id.Term, Index: id.Index}, archived.Data))
 				if len(missing) > 0 || s.relateEntry(id) != relationContained {
 					missing = append(missing, entries[len(entries)-1])
 				}
 			}
 		}
-		s.prepareReplayedTerm(id.Term)
+		p.prepareReplayedTerm(id.Term)
 		s.trackEntries(missing)
-		s.enqueueWrite(writeRequest{entries: missing, done: func() { s.applyReplayedEntries(run, entries) }})
+		s.enqueueWrite(writeRequest{entries: missing, done: func() { p.applyReplayedEntries(run, entries) }})
 	})
 }
 
 // prepareReplayedTerm precedes the write of an entry or a snapshot of term.
-func (s *session) prepareReplayedTerm(term uint64) {
+func (p *replayer) prepareReplayedTerm(term uint64) {
+	s := p.session
 	if term > s.hardState.Term {
 		s.hardState.Incomplete = s.makeReport().isEmpty()
 		s.hardState.Term, s.hardState.Vote = term, raft.None
@@ -334,23 +346,24 @@ func (s *session) prepareReplayedTerm(term uint64) {
 }
 
 // applyReplayedEntries yields the loop after every maxMessageBytes.
-func (s *session) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) {
-	s.post(func() {
+func (p *replayer) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) {
+	p.session.post(func() {
 		for byteCount := 0; len(entries) > 0 && byteCount < maxMessageBytes; entries = entries[1:] {
-			if byteCount += len(entries[0].GetData()); !s.applyAndComplete(entries[0]) {
+			if byteCount += len(entries[0].GetData()); !p.session.applyAndComplete(entries[0]) {
 				return
 			}
 		}
 		if len(entries) > 0 {
-			s.applyReplayedEntries(run, entries)
+			p.applyReplayedEntries(run, entries)
 		} else {
-			s.continueReplay(run)
+			p.continueReplay(run)
 		}
 	})
 }
 
 // replaySnapshot installs the archive's snapshot, because its log cannot be read from the applied entry on.
-func (s *session) replaySnapshot(run *replayRun, logError error) {
+func (p *replayer) replaySnapshot(run *replayRun, logError error) {
+	s := p.session
 	incomplete := fmt.Errorf("%w: it has no snapshot beyond index %d, and no log from there: %w", walarchive.ErrDamaged, s.applied.Position.Index, logError)
 	var snapshot *walarchive.Snapshot
 	var applied *appliedRecord
@@ -362,57 +375,59 @@ func (s *session) replaySnapshot(run *replayRun, logError error) {
 	}, func(err error) {
 		switch own := s.makeReport(); {
 		case err != nil:
-			s.finishReplay(run, err)
+			p.finishReplay(run, err)
 		case snapshot == nil || snapshot.Generation < s.applied.Archive.Generation:
-			s.finishReplay(run, incomplete)
+			p.finishReplay(run, incomplete)
 		case snapshot.Generation < run.generation && s.restart.overridden:
 			// The operator accepts a loss, and an earlier generation is the most that is left.
 			run.generation = snapshot.Generation
-			s.replayLog(run)
+			p.replayLog(run)
 		case snapshot.Generation < run.generation:
-			s.finishReplay(run, incomplete)
-		case snapshot.Index > s.getLastReplayedIndex():
-			s.finishReplay(run, errEntriesDiscarded)
+			p.finishReplay(run, incomplete)
+		case snapshot.Index > p.getLastReplayedIndex():
+			p.finishReplay(run, errEntriesDiscarded)
 		case snapshot.Generation > run.generation:
-			s.finishReplay(run, walarchive.ErrHeadChanged)
+			p.finishReplay(run, walarchive.ErrHeadChanged)
 		case (&report{Applied: *applied}).supersedes(own) || applied.Position.Index > own.Applied.Position.Index && applied.Position.Term < own.Applied.Position.Term:
-			s.resolveArchiveConflict(run)
+			p.resolveArchiveConflict(run)
 		case applied.Position.Index <= own.Applied.Position.Index:
-			s.finishReplay(run, incomplete)
+			p.finishReplay(run, incomplete)
 		case s.relateEntry(wal.EntryID{Term: applied.Position.Term, Index: applied.Position.Index, Checksum: applied.Checksum}) == relationContained:
-			s.replayOwnLog(run, applied.Position.Index) // Installing the snapshot would discard the acknowledged entries after it.
+			p.replayOwnLog(run, applied.Position.Index) // Installing the snapshot would discard the acknowledged entries after it.
 		default:
-			s.downloadArchivedSnapshot(run, snapshot)
+			p.downloadArchivedSnapshot(run, snapshot)
 		}
 	})
 }
 
 // replayOwnLog applies the entries up to lastIndex, which are known to be archived.
-func (s *session) replayOwnLog(run *replayRun, lastIndex uint64) {
+func (p *replayer) replayOwnLog(run *replayRun, lastIndex uint64) {
+	s := p.session
 	entries, err := s.log.Entries(s.applied.Position.Index+1, lastIndex+1, maxReplayBatchBytes)
 	if err != nil {
 		s.fail(err)
 		return
 	}
-	s.applyReplayedEntries(run, entries)
+	p.applyReplayedEntries(run, entries)
 }
 
 // downloadArchivedSnapshot is a download with the archive as its source.
-func (s *session) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.Snapshot) {
+func (p *replayer) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.Snapshot) {
+	s := p.session
 	s.config.Logger.Info("copying a snapshot from the archive", "generation", snapshot.Generation, "index", snapshot.Index)
 	d := &download{}
 	s.download = d
 	finish := func(err error) {
 		switch {
 		case err == nil:
-			s.prepareReplayedTerm(d.applied.Position.Term)
+			p.prepareReplayedTerm(d.applied.Position.Term)
 			s.last, s.lineage = d.applied.Position, d.applied.Lineage
-			s.enqueueWrite(writeRequest{install: d, done: func() { s.post(func() { s.continueReplay(run) }) }})
+			s.enqueueWrite(writeRequest{install: d, done: func() { s.post(func() { p.continueReplay(run) }) }})
 		case !errors.Is(err, walarchive.ErrDamaged) && (storage.IsCorruption(err) || errors.Is(err, storage.ErrStorage)):
 			s.fail(err)
 		default:
 			s.abortDownload()
-			s.finishReplay(run, err)
+			p.finishReplay(run, err)
 		}
 	}
 	var state *stateStore

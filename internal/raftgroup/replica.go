@@ -113,7 +113,7 @@ func Start(config Config) (*Replica, error) {
 func (r *Replica) Propose(command []byte, done func(result any, err error)) {
 	err := r.checkLeader()
 	if err == nil {
-		err = r.session.enqueueCommand(command, done)
+		err = r.session.proposals.enqueueCommand(command, done)
 	}
 	if err != nil {
 		r.config.Loop.Post(func() { done(nil, err) })
@@ -125,7 +125,7 @@ func (r *Replica) Propose(command []byte, done func(result any, err error)) {
 func (r *Replica) Read(done func(error)) {
 	err := r.checkLeader()
 	if err == nil {
-		err = r.session.enqueueRead(done)
+		err = r.session.proposals.enqueueRead(done)
 	}
 	if err != nil {
 		r.config.Loop.Post(func() { done(err) })

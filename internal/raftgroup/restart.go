@@ -26,6 +26,8 @@ import (
 //
 // A disk of another history gives no floor, and nor do the reports of a group that has lost a majority; see describeLoss.
 type restartRule struct {
+	session *session
+
 	// queries holds the current round. Each round starts after the session did, so its reports
 	// cover everything that the replica acknowledged before.
 	queries map[uint64]*peerQuery
@@ -64,8 +66,8 @@ type peerQuery struct {
 	report   *report // nil until an attempt succeeds
 }
 
-func (s *session) tickRestartRule() {
-	rule := &s.restart
+func (rule *restartRule) tick() {
+	s := rule.session
 	rule.ageTicks++
 	if s.replica.overrideRequested && rule.hasFloor == (s.node != nil) {
 		s.replica.overrideRequested, rule.overridden, rule.queries = false, true, nil
@@ -89,17 +91,18 @@ func (s *session) tickRestartRule() {
 		switch query := rule.queries[id]; {
 		case query.inFlight:
 		case query.report == nil:
-			s.queryPeer(id, query)
+			rule.queryPeer(id, query)
 		case !rule.hasFloor:
-			s.requestRejoinEntry(id, query)
+			rule.requestRejoinEntry(id, query)
 		}
 	}
-	s.finishRound()
+	rule.finishRound()
 }
 
-func (s *session) queryPeer(id uint64, query *peerQuery) {
+func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
+	s := rule.session
 	query.inFlight = true
-	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.makeAddress(id), s.restart.fenceTerm}, callTimeout, func(answer *report, err error) {
+	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.makeAddress(id), rule.fenceTerm}, callTimeout, func(answer *report, err error) {
 		s.post(func() {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
@@ -107,16 +110,17 @@ func (s *session) queryPeer(id uint64, query *peerQuery) {
 			if *query = (peerQuery{err: err, report: answer}); err == nil {
 				s.adoptMembership(answer.Membership)
 			}
-			s.finishRound()
+			rule.finishRound()
 		})
 	})
 }
 
 // listSilentPeers returns the replicas whose reports the round still needs: the voters, the one that the next membership
 // may add, and those that should vote. Without a known membership that is every listed replica.
-func (s *session) listSilentPeers() (silentIDs []uint64) {
-	if s.restart.queries == nil {
-		return s.restart.silentIDs
+func (rule *restartRule) listSilentPeers() (silentIDs []uint64) {
+	s := rule.session
+	if rule.queries == nil {
+		return rule.silentIDs
 	}
 	known, awaitedCount := s.hardState.Membership, s.replica.getListedCount()
 	if known.IsGrowing {
@@ -125,7 +129,7 @@ func (s *session) listSilentPeers() (silentIDs []uint64) {
 		awaitedCount = max(known.VoterCount, s.replica.getTargetCount())
 	}
 	for id := uint64(1); id <= uint64(awaitedCount); id++ {
-		if query := s.restart.queries[id]; id != s.config.ID && (query == nil || query.report == nil) {
+		if query := rule.queries[id]; id != s.config.ID && (query == nil || query.report == nil) {
 			silentIDs = append(silentIDs, id)
 		}
 	}
@@ -133,9 +137,8 @@ func (s *session) listSilentPeers() (silentIDs []uint64) {
 }
 
 // isRoundComplete reports whether each replica has reported, need not report, or has failed to and may be left out.
-func (s *session) isRoundComplete(silentIDs []uint64) bool {
-	rule := &s.restart
-	maySkipSilent := rule.overridden || rule.ageTicks > silentPeerTicks && s.isMembershipSettled() && 2*len(silentIDs) <= s.getVoterCount()-3
+func (rule *restartRule) isRoundComplete(silentIDs []uint64) bool {
+	maySkipSilent := rule.overridden || rule.ageTicks > silentPeerTicks && rule.session.isMembershipSettled() && 2*len(silentIDs) <= rule.session.getVoterCount()-3
 	for id, query := range rule.queries {
 		// After a loss, any listed replica may have the only data, or the override.
 		if query.report == nil && query.err == nil && (rule.overridden || rule.suspectsLoss || slices.Contains(silentIDs, id)) {
@@ -145,35 +148,36 @@ func (s *session) isRoundComplete(silentIDs []uint64) bool {
 	return len(silentIDs) == 0 || maySkipSilent
 }
 
-func (s *session) finishRound() {
-	if s.restart.queries == nil || s.replay.run != nil {
+func (rule *restartRule) finishRound() {
+	s := rule.session
+	if rule.queries == nil || s.replay.run != nil {
 		return
 	}
-	silentCount := len(s.listSilentPeers())
-	if !s.isRoundComplete(s.listSilentPeers()) {
-		if s.restart.ageTicks > silentPeerTicks && !s.restart.hasFloor && !s.isMembershipSettled() {
-			s.hasConsultedArchive(new(s.summarizeRound())) // The archive may have a membership that needs no silent replica.
+	silentCount := len(rule.listSilentPeers())
+	if !rule.isRoundComplete(rule.listSilentPeers()) {
+		if rule.ageTicks > silentPeerTicks && !rule.hasFloor && !s.isMembershipSettled() {
+			s.replay.hasConsultedArchive(new(rule.summarizeRound())) // The archive may have a membership that needs no silent replica.
 		}
 		return
 	}
-	summary := s.summarizeRound()
+	summary := rule.summarizeRound()
 	if summary.isLossNew && silentCount > 0 ||
-		!s.restart.hasFloor && !s.isMajority(summary.atFloorCount) && !s.hasConsultedArchive(&summary) ||
-		silentCount > 0 && !s.restart.overridden && !s.fencePeers(&summary, silentCount) {
-		s.repeatRound()
+		!rule.hasFloor && !s.isMajority(summary.atFloorCount) && !s.replay.hasConsultedArchive(&summary) ||
+		silentCount > 0 && !rule.overridden && !rule.fencePeers(&summary, silentCount) {
+		rule.repeatRound()
 		return
 	}
-	if s.restart.overridden && !s.restart.hasFloor && s.overrideVoters(s.makeHistoryTerm(summary.highest.Term)) {
+	if rule.overridden && !rule.hasFloor && rule.overrideVoters(s.makeHistoryTerm(summary.highest.Term)) {
 		return
 	}
-	reason := s.describeLoss(&summary)
-	s.recordLoss(reason)
+	reason := rule.describeLoss(&summary)
+	rule.recordLoss(reason)
 	switch {
 	case reason == "":
-		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount < s.getVoterCount()
-		s.setFloor(&summary.highest, !s.isMajority(summary.atFloorCount))
-		s.restart.floorOverride = max(s.restart.floorOverride, s.findLatestOverride(&summary.highest))
-	case s.isLossAccepted(&summary):
+		rule.awaitsFirstJoin = !summary.hasEntries && !rule.overridden && summary.joinedCount < s.getVoterCount()
+		rule.setFloor(&summary.highest, !s.isMajority(summary.atFloorCount))
+		rule.floorOverride = max(rule.floorOverride, rule.findLatestOverride(&summary.highest))
+	case rule.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
 		s.replica.overrideRequested = s.replica.overrideDone != nil
 		if s.replay.result != nil {
@@ -182,26 +186,25 @@ func (s *session) finishRound() {
 		s.failWithOtherHistory()
 		s.replica.unusable.isLossAccepted = true
 	default:
-		s.repeatRound()
+		rule.repeatRound()
 	}
 }
 
 // repeatRound discards the reports of a round that gave no floor. A leader may give one before the next round does.
-func (s *session) repeatRound() {
-	for _, id := range s.replica.peerIDs {
-		if query := s.restart.queries[id]; query.report != nil && !s.restart.hasFloor {
-			s.requestRejoinEntry(id, query)
+func (rule *restartRule) repeatRound() {
+	for _, id := range rule.session.replica.peerIDs {
+		if query := rule.queries[id]; query.report != nil && !rule.hasFloor {
+			rule.requestRejoinEntry(id, query)
 		}
 	}
-	s.restart.queries, s.restart.silentIDs = nil, s.listSilentPeers()
+	rule.queries, rule.silentIDs = nil, rule.listSilentPeers()
 }
 
 // fencePeers reports whether a round without silentCount replicas gives a floor. The first such round only tells which
 // terms the replica may have voted or acknowledged in: each has a quorum of pre-votes, and so is at most maxUnseenTerms
 // above a reported one. The replicas that answer a later round have left those terms, so no quorum remains in them.
-func (s *session) fencePeers(summary *roundSummary, silentCount int) (isFenced bool) {
-	rule := &s.restart
-	if !summary.hasEntries || s.isMajority(len(summary.lostIDs)+silentCount) && !s.isArchiveComplete(summary) ||
+func (rule *restartRule) fencePeers(summary *roundSummary, silentCount int) (isFenced bool) {
+	if !summary.hasEntries || rule.session.isMajority(len(summary.lostIDs)+silentCount) && !rule.session.replay.isArchiveComplete(summary) ||
 		rule.hasFloor && summary.highest.Last.Compare(rule.floor) >= 0 {
 		return false
 	}
@@ -214,13 +217,14 @@ func (s *session) fencePeers(summary *roundSummary, silentCount int) (isFenced b
 }
 
 // requestRejoinEntry asks a peer that answers, in case it leads, to stand in for those that do not.
-func (s *session) requestRejoinEntry(id uint64, query *peerQuery) {
+func (rule *restartRule) requestRejoinEntry(id uint64, query *peerQuery) {
+	s := rule.session
 	query.inFlight = true
 	methodRejoin.Go(s.config.Peers[id], new(s.replica.makeAddress(id)), callTimeout, func(answer *report, err error) {
 		s.post(func() {
 			query.inFlight = false
 			// Once the replica has joined, its own acknowledgment may have committed the entry.
-			if err != nil || s.restart.hasFloor || s.replay.run != nil {
+			if err != nil || rule.hasFloor || s.replay.run != nil {
 				return
 			}
 			// A quorum follows this leader, so its history holds even if a wrong clock gave it the lower terms.
@@ -229,14 +233,14 @@ func (s *session) requestRejoinEntry(id uint64, query *peerQuery) {
 				return
 			}
 			s.adoptMembership(answer.Membership)
-			s.setFloor(answer, false)
+			rule.setFloor(answer, false)
 		})
 	})
 }
 
 // setFloor joins the group or lowers the floor. mayBeRestored means that no running majority vouches for the reports.
-func (s *session) setFloor(highest *report, mayBeRestored bool) {
-	rule := &s.restart
+func (rule *restartRule) setFloor(highest *report, mayBeRestored bool) {
+	s := rule.session
 	rule.queries, rule.lossReason = nil, ""
 	if rule.hasFloor {
 		// The only holder of an uncommitted floor may have lost it since.
@@ -250,7 +254,7 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 			rule.floor = highest.Last
 		}
 		if s.node != nil {
-			s.checkFloor()
+			rule.checkFloor()
 		}
 		return
 	}
@@ -270,11 +274,12 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 }
 
 // checkFloor must follow the request that writes the last entry, so that no crash leaves a short log without Incomplete.
-func (s *session) checkFloor() {
-	if s.restart.awaitsFirstJoin && s.last.Term <= initialTerm {
+func (rule *restartRule) checkFloor() {
+	s := rule.session
+	if rule.awaitsFirstJoin && s.last.Term <= initialTerm {
 		return
 	}
-	if rule := &s.restart; !rule.atFloor && s.last.Compare(rule.floor) >= 0 {
+	if !rule.atFloor && s.last.Compare(rule.floor) >= 0 {
 		rule.atFloor, rule.queries, rule.lossReason = true, nil, ""
 		if s.hardState.Incomplete {
 			s.hardState.Incomplete = false
@@ -283,15 +288,15 @@ func (s *session) checkFloor() {
 	}
 }
 
-func (s *session) admitBelowFloor(m *raftpb.Message) bool {
-	if s.restart.atFloor {
+func (rule *restartRule) admitBelowFloor(m *raftpb.Message) bool {
+	if rule.atFloor {
 		return true
 	}
 	switch m.GetType() {
 	case raftpb.MsgTimeoutNow:
 		return false
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(s.restart.floor) >= 0
+		return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.floor) >= 0
 	default:
 		return true
 	}
@@ -324,7 +329,7 @@ func (s *session) commitRejoinEntry(reply func(*report, error)) {
 		return
 	}
 	committed := &report{Term: s.leaderTerm, Last: wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}}
-	s.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{reads: []func(error){func(err error) {
+	s.proposals.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{reads: []func(error){func(err error) {
 		committed.KnownOverride, committed.Applied = s.hardState.Override, s.applied
 		committed.Membership = s.hardState.Membership
 		reply(committed, err)
@@ -348,13 +353,13 @@ func (s *session) adoptOverride(number uint64) {
 }
 
 // proposeOverride also starts a generation, because the archive may have the entries that the operator has given up.
-func (s *session) proposeOverride() {
-	if s.proposals.proposedOverride >= s.hardState.Override || !s.proposeGeneration(false) {
+func (a *archiver) proposeOverride() {
+	s := a.session
+	if s.proposals.proposedOverride >= s.hardState.Override || !a.proposeGeneration(false) {
 		return
 	}
-	a := s.archiver
 	a.phase, a.requiredIndex, a.waitTicks, a.objection = phaseLocating, s.last.Index, 0, ""
-	if s.proposeEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), s.hardState.Override), &pendingEntry{}) {
+	if s.proposals.proposeEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), s.hardState.Override), &pendingEntry{}) {
 		s.proposals.proposedOverride = s.hardState.Override
 	}
 }

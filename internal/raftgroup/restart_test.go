@@ -75,7 +75,7 @@ func TestAcknowledgmentDelayedPastRollbackIsHonored(t *testing.T) {
 	rolledBack.restartWithDisk(backup)
 	g.waitUntil(300*time.Millisecond, "only the leader has not reported", func() bool {
 		s := rolledBack.replica.session
-		return s != nil && (s.restart.hasFloor || len(s.listSilentPeers()) == 1)
+		return s != nil && (s.restart.hasFloor || len(s.restart.listSilentPeers()) == 1)
 	})
 	g.Run(50 * time.Millisecond)
 	for _, deliver := range delayed {

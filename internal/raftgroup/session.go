@@ -25,6 +25,9 @@ const (
 
 // session is the life of a replica from opening its disk to the next failure. Its fields belong
 // to the loop unless their comment says otherwise.
+//
+// It connects the Raft node with the files and the peers. Each protocol on top of Raft is a type with its own state and a
+// pointer to the session: restartRule, replayer, archiver, releaser, proposalQueue and voterChanger.
 type session struct {
 	replica *Replica
 	config  *Config
@@ -57,14 +60,14 @@ type session struct {
 	objection     string // the last result of checkServing
 	election      electionState
 	handover      leadership.Policy
-	change        changeState
+	change        voterChanger
 	measurements  measurements
 	writes        writeQueue
 	proposals     proposalQueue
-	release       releaseState
+	release       releaser
 	archiver      *archiver // nil unless leaderTerm is set
 	archiveHealth archiveHealth
-	replay        replayState
+	replay        replayer
 	peers         map[uint64]*peerLink
 	download      *download
 	exports       map[uint64]*export // by the ID of the receiving replica
@@ -82,6 +85,12 @@ func (r *Replica) newSession() *session {
 		replica: r, config: &r.config, startTime: r.config.Loop.Monotonic(),
 		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
 	}
+	s.restart.session = s
+	s.replay.session = s
+	s.proposals.session = s
+	s.release.session = s
+	s.change.session = s
+	s.measurements.session = s
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.applyMembership()
 	s.fence = statedb.NewFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
@@ -158,13 +167,13 @@ func (s *session) tick() {
 		return
 	}
 	if s.leaderTerm == 0 {
-		s.tickReplay()
+		s.replay.tick()
 	}
-	s.tickRestartRule()
+	s.restart.tick()
 	if s.node != nil && !s.detached {
 		s.retireOverride()
 		s.retireCut()
-		s.tickMeasurements()
+		s.measurements.tick()
 		s.tickElection()
 		s.expireExports()
 		s.compactLog()
@@ -240,7 +249,7 @@ func (s *session) computeStatus() Status {
 	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
 	status.Archive = s.getArchiveStatus()
 	if s.opened {
-		status.Voters = s.getVoterStatus()
+		status.Voters = s.change.getVoterStatus()
 	}
 	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.Compare(s.restart.floor) >= 0
 	switch {
@@ -255,9 +264,9 @@ func (s *session) computeStatus() Status {
 	case s.restart.lossReason != "":
 		status.Reason = s.restart.lossReason
 	case s.node == nil && s.replay.isNeeded && s.replay.result == nil:
-		status.Reason = "waiting for the archive; " + s.describeArchive()
+		status.Reason = "waiting for the archive; " + s.replay.describeArchive()
 	case s.node == nil:
-		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
+		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.restart.listSilentPeers())
 	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
 		status.Reason = "waiting for all replicas to join the new group"
 	case s.download != nil && (!s.download.complete || s.leaderID != raft.None):
@@ -282,7 +291,7 @@ func (s *session) detach() {
 	s.cancel()
 	s.stopArchiver()
 	s.leaderID = raft.None
-	s.failPending()
+	s.proposals.failPending()
 	s.setServing(false)
 }
 

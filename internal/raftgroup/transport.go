@@ -115,7 +115,7 @@ func (s *session) receive(received *envelope) {
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
 		if received.Messages[i].Type == messageRelease {
-			s.receiveReleaseNotice(&received.Messages[i])
+			s.release.receiveReleaseNotice(&received.Messages[i])
 			continue
 		}
 		m, err := decodeMessage(&received.Messages[i], received.Address)
@@ -123,7 +123,7 @@ func (s *session) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitFromSender(m) && s.admitLineage(m, received) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+		if s.admitFromSender(m) && s.admitLineage(m, received) && s.admitAppend(m) && s.restart.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -183,7 +183,7 @@ func (s *session) isProbing(peerID uint64) (probing bool) {
 
 func (s *session) flushOutbox(isReady bool) {
 	if s.leaderTerm != 0 {
-		s.queueReleaseNotices()
+		s.release.queueReleaseNotices()
 	}
 	for _, id := range s.replica.peerIDs {
 		peer := s.peers[id]

@@ -4,22 +4,22 @@ func listArchiveMutations() []mutation {
 	const raftTests, seeds = "../../raftgroup", "TestArchiveSeeds"
 	return []mutation{
 		{
-			"entries applied before they are archived", "raftgroup/release.go", "max(suspendedIndex, s.archiver.archivedIndex)",
+			"entries applied before they are archived", "raftgroup/release.go", "max(suspendedIndex, a.archivedIndex)",
 			"max(suspendedIndex, s.getCommitIndex())", raftTests, seeds, "fork at|were applied",
 		},
 		{
-			"entries applied before they are archived, whole cluster", "raftgroup/release.go", "max(suspendedIndex, s.archiver.archivedIndex)",
+			"entries applied before they are archived, whole cluster", "raftgroup/release.go", "max(suspendedIndex, a.archivedIndex)",
 			"max(suspendedIndex, s.getCommitIndex())", ".", seeds, " violated",
 		},
 		{
-			"followers apply what is committed", "raftgroup/release.go", "lastIndex := max(s.release.index, s.applied.Position.Index)",
-			"lastIndex := max(s.release.index, s.applied.Position.Index)\nif s.leaderTerm == 0 { lastIndex = 1 << 62; s.release.index = s.applied.Position.Index }",
+			"followers apply what is committed", "raftgroup/release.go", "lastIndex := max(r.index, r.session.applied.Position.Index)",
+			"lastIndex := max(r.index, r.session.applied.Position.Index)\nif s := r.session; s.leaderTerm == 0 { lastIndex = 1 << 62; r.index = s.applied.Position.Index }",
 			raftTests, "TestNothingIsAppliedBefore", "has applied",
 		},
 		{"reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", raftTests, "TestReadOfAnOvertakenGroup", "error = <nil>"},
 		{"paused shard leader reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", ".", "TestPausedShardLeader", "stale account"},
 		{
-			"paused sequencer leader applies without the archive", "raftgroup/release.go", "max(suspendedIndex, s.archiver.archivedIndex)",
+			"paused sequencer leader applies without the archive", "raftgroup/release.go", "max(suspendedIndex, a.archivedIndex)",
 			"max(suspendedIndex, s.getCommitIndex())", ".", "TestPausedSequencerLeader", " violated",
 		},
 		{"no replay at the start", "raftgroup/replay.go", "if s.config.Archive == nil || summary.highest", "if true || summary.highest", raftTests, "TestGroupReturnsFromItsArchive", "timeout of"},
@@ -33,7 +33,7 @@ func listArchiveMutations() []mutation {
 			raftTests, "TestRestartDuringASuspension", "began during a suspension",
 		},
 		{
-			"archived snapshot replaces the log", "raftgroup/replay.go", "s.replayOwnLog(run, applied.Position.Index)", "s.downloadArchivedSnapshot(run, snapshot)",
+			"archived snapshot replaces the log", "raftgroup/replay.go", "p.replayOwnLog(run, applied.Position.Index)", "p.downloadArchivedSnapshot(run, snapshot)",
 			raftTests, "TestSnapshotFromTheArchiveDiscards", "timeout of|but acknowledged",
 		},
 		{

@@ -12,7 +12,7 @@ type mutation struct {
 func listMutations() []mutation {
 	const (
 		joinRule   = "\tif rule.atFloor {\n\t\treturn\n\t}\n"
-		joinAtOnce = "if !rule.hasFloor && s.makeReport().isEmpty() { s.setFloor(new(report), true) } else if !rule.hasFloor { rule.hasFloor = true; s.startNode() }\n" + joinRule
+		joinAtOnce = "if !rule.hasFloor && s.makeReport().isEmpty() { rule.setFloor(new(report), true) } else if !rule.hasFloor { rule.hasFloor = true; s.startNode() }\n" + joinRule
 		raftTests  = "../../raftgroup"
 	)
 	return []mutation{
@@ -52,12 +52,12 @@ func listMutations() []mutation {
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
 		{
-			"floor from all but one replica at once", "raftgroup/restart.go", "silentCount := len(s.listSilentPeers())",
-			`if s.restart.fenceTerm == 0 && len(s.listSilentPeers()) == 1 && s.summarizeRound().hasEntries {
-				s.setFloor(new(s.summarizeRound().highest), false)
+			"floor from all but one replica at once", "raftgroup/restart.go", "silentCount := len(rule.listSilentPeers())",
+			`if s.restart.fenceTerm == 0 && len(rule.listSilentPeers()) == 1 && rule.summarizeRound().hasEntries {
+				rule.setFloor(new(rule.summarizeRound().highest), false)
 				return
 			}
-			silentCount := len(s.listSilentPeers())`, raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+			silentCount := len(rule.listSilentPeers())`, raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
 		},
 		{
 			"floor from all but one replica without a fence", "raftgroup/restart.go", "if rule.fenceTerm != 0 {", "if true {",
@@ -72,11 +72,11 @@ func listMutations() []mutation {
 			raftTests, "TestFloorIsLowered", "timeout of",
 		},
 		{
-			"votes below the floor", "raftgroup/restart.go", "return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(s.restart.floor) >= 0", "return true",
+			"votes below the floor", "raftgroup/restart.go", "return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.floor) >= 0", "return true",
 			raftTests, "TestReplicaBelowItsFloor", "lacks a committed command",
 		},
 		{
-			"read without confirmation", "raftgroup/replica.go", "err = r.session.enqueueRead(done)", "r.config.Loop.Post(func() { done(nil) })",
+			"read without confirmation", "raftgroup/replica.go", "err = r.session.proposals.enqueueRead(done)", "r.config.Loop.Post(func() { done(nil) })",
 			".", "TestDeposedShardLeader", "expected a refusal",
 		},
 		{
