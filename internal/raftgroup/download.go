@@ -130,7 +130,7 @@ func (s *session) writeChunk(d *download) {
 	var applied appliedRecord
 	s.runWork(func() (err error) {
 		if err = d.state.WriteBatch(received.Batch); err == nil && isLast {
-			if err = d.state.FlushMemtable(); err == nil {
+			if err = d.state.Flush(); err == nil {
 				applied, err = d.state.readFlushedRecord()
 			}
 		}

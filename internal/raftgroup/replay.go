@@ -440,7 +440,7 @@ func (p *replayer) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive
 		if readError = snapshot.ReadState(s.ctx, state.WriteBatch); readError != nil {
 			return state.Fence.GetError()
 		}
-		if err = state.FlushMemtable(); err == nil {
+		if err = state.Flush(); err == nil {
 			applied, err = state.readFlushedRecord()
 		}
 		return err

@@ -102,31 +102,41 @@ func (s *Snapshot) ReadPart(ctx context.Context, name string) ([]byte, error) {
 	return data, s.archive.classifySnapshotError(ctx, s.manifest.sequence, err)
 }
 
-// DecodeParts fetches and decodes parts in parallel, and passes the results to consume in the order of names.
+// DecodeParts fetches and decodes parts in parallel, and passes the results to consume in the order of names. It fetches
+// the next parts while consume runs.
 func DecodeParts[T any](ctx context.Context, s *Snapshot, names []string, decode func(data []byte) (T, error), consume func(T) error) error {
-	for window := range slices.Chunk(names, s.archive.parallelism) {
+	var decoded []T
+	for len(names) > 0 || len(decoded) > 0 {
+		window := names[:min(len(names), s.archive.parallelism)]
 		results := make([]T, len(window))
-		err := s.archive.runInParallel(ctx, len(window), func(ctx context.Context, index int) error {
-			data, err := s.ReadPart(ctx, window[index])
+		err := s.archive.runInParallel(ctx, 1+len(window), func(ctx context.Context, index int) (err error) {
+			if index == 0 {
+				return consumeAll(ctx, decoded, consume)
+			}
+			data, err := s.ReadPart(ctx, window[index-1])
 			if err != nil {
 				return err
 			}
-			results[index], err = decode(data)
-			if err != nil {
-				return fmt.Errorf("%w: part %q: %w", ErrDamaged, window[index], err)
+			if results[index-1], err = decode(data); err != nil {
+				return fmt.Errorf("%w: part %q: %w", ErrDamaged, window[index-1], err)
 			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		for _, result := range results {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := consume(result); err != nil {
-				return err
-			}
+		names, decoded = names[len(window):], results
+	}
+	return nil
+}
+
+func consumeAll[T any](ctx context.Context, results []T, consume func(T) error) error {
+	for _, result := range results {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := consume(result); err != nil {
+			return err
 		}
 	}
 	return nil

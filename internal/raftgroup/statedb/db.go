@@ -10,6 +10,7 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
@@ -133,17 +134,12 @@ func Open(config Config, fence *Fence, path string, create bool) (*DB, error) {
 	return state, nil
 }
 
-// Flush makes all applied entries durable.
+// Flush makes all updates and batches durable.
 func (d *DB) Flush() error {
 	if d.Buffer == nil {
-		return d.FlushMemtable()
+		return d.Guard.Run(func() error { return errors.Join(d.Pebble.Flush(), d.Fence.GetError()) })
 	}
 	return d.Guard.Run(d.flushBuffer)
-}
-
-// FlushMemtable makes the calls of WriteBatch durable.
-func (d *DB) FlushMemtable() error {
-	return d.Guard.Run(func() error { return errors.Join(d.Pebble.Flush(), d.Fence.GetError()) })
 }
 
 // flushBuffer gives db all applied entries. It requires the guard.
@@ -191,15 +187,36 @@ func (d *DB) CommitBatch(batch *pebble.Batch, applied []byte) error {
 	return commitSorted(d.Pebble, batch)
 }
 
-// WriteBatch applies the representation of a Pebble batch, which is part of a snapshot.
+// WriteBatch applies the representation of a Pebble batch, which is the next part of a snapshot. With a write buffer, the
+// snapshot's files go to the lowest level and are never compacted.
 func (d *DB) WriteBatch(representation []byte) error {
 	return d.Guard.Run(func() error {
 		var batch pebble.Batch
 		if err := batch.SetRepr(representation); err != nil {
 			return err
 		}
-		return d.Pebble.Apply(&batch, pebble.NoSync)
+		if d.Buffer == nil {
+			return d.Pebble.Apply(&batch, pebble.NoSync)
+		}
+		err := d.Buffer.Update(func() error { return d.bufferRecords(batch.Reader()) })
+		if err != nil || d.Buffer.Size() < d.GetNominalBytes() {
+			return err
+		}
+		return d.flushBuffer()
 	})
+}
+
+func (d *DB) bufferRecords(records batchrepr.Reader) error {
+	for {
+		kind, key, value, hasRecord, err := records.Next()
+		if !hasRecord {
+			return err
+		}
+		if kind != pebble.InternalKeyKindSet || len(key) == 0 {
+			return fmt.Errorf("a snapshot has a record of kind %v for the key %x, expected a key and its value", kind, key)
+		}
+		d.Buffer.Set(key, value)
+	}
 }
 
 // GetNominalBytes returns the size at which the write buffer or the memtable should be flushed.
