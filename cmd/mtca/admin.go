@@ -17,6 +17,13 @@ type adminCommand struct {
 	Revoke           revokeCommand           `cmd:"" help:"Revoke certificates by serial number."`
 	RevokeRange      revokeRangeCommand      `cmd:"" help:"Revoke a range of serial numbers."`
 	SetRenewalWindow setRenewalWindowCommand `cmd:"" help:"Move the suggested renewal window of a range of serial numbers."`
+	SetLimit         setLimitCommand         `cmd:"" help:"Give one account, domain or address its own rate limit."`
+	RemoveLimit      removeLimitCommand      `cmd:"" help:"Remove a rate limit of set-limit."`
+	Block            blockCommand            `cmd:"" help:"Stop issuing for names or keys."`
+	Unblock          unblockCommand          `cmd:"" help:"Remove names or keys of block."`
+	ListRules        listRulesCommand        `cmd:"" help:"List what set-limit and block have stored."`
+	SuspendAccount   suspendAccountCommand   `cmd:"" help:"Reject all requests of an account."`
+	ResumeAccount    resumeAccountCommand    `cmd:"" help:"End the suspension of an account."`
 	NextLog          nextLogCommand          `cmd:"" help:"Close the current log and continue with the next log number."`
 	Recover          recoverCommand          `cmd:"" help:"Let a shard or the sequencer continue after it and its WAL archive have lost data."`
 	CheckStorage     checkStorageCommand     `cmd:"" help:"Verify the data directory of a stopped node."`

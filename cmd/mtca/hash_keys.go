@@ -33,17 +33,22 @@ Examples:
 
 // keyHashPrinter prints the hashes of the keys in files.
 type keyHashPrinter struct {
-	output       *bufio.Writer
+	output       io.Writer
 	failureCount int
 }
 
 func (c *hashKeysCommand) Run() error {
-	printer := &keyHashPrinter{output: bufio.NewWriter(os.Stdout)}
-	for _, path := range c.Paths {
+	output := bufio.NewWriter(os.Stdout)
+	return errors.Join(printKeyHashes(output, c.Paths), output.Flush())
+}
+
+func printKeyHashes(output io.Writer, paths []string) error {
+	printer := &keyHashPrinter{output: output}
+	for _, path := range paths {
 		printer.printPath(path)
 	}
-	if err := printer.output.Flush(); err != nil || printer.failureCount == 0 {
-		return err
+	if printer.failureCount == 0 {
+		return nil
 	}
 	return fmt.Errorf("the output is incomplete; files with errors: %d", printer.failureCount)
 }

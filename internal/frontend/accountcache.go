@@ -88,6 +88,9 @@ func (f *Frontend) fetchAccount(id shardapi.AccountID, timeout time.Duration) (*
 	if err != nil || reply.Account == nil {
 		return nil, err
 	}
+	if err := f.loadRules(shard, reply.RuleVersion, timeout-time.Since(startTime)); err != nil {
+		return nil, err
+	}
 	lease := &accountLease{startTime: startTime}
 	// Only the parsed key is reused: a restored shard gives other contents the same version again.
 	if previous, found := f.accounts.GetIfPresent(id); found && bytes.Equal(previous.account.PublicKeyInfo, reply.Account.PublicKeyInfo) {

@@ -45,6 +45,8 @@ func (f *Frontend) createAccount(e *exchange) error {
 			return err
 		case owner != nil && owner.Deactivated:
 			return newDeactivatedProblem()
+		case owner != nil && owner.Suspended:
+			return newSuspendedProblem()
 		case owner != nil && f.isKeyBlocked(owner.keyHash):
 			return newCompromisedKeyProblem()
 		case owner != nil:
@@ -233,6 +235,8 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		switch {
 		case err != nil || !changed:
 			return current, err
+		case current.Suspended:
+			return nil, newSuspendedProblem()
 		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
 			return nil, newConcurrentRestrictionProblem()
 		}

@@ -76,11 +76,13 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, target endpoi
 	return nil
 }
 
-// checkAccountStatus refuses an account that is deactivated or has a blocked key.
+// checkAccountStatus refuses an account that is deactivated, is suspended or has a blocked key.
 func (f *Frontend) checkAccountStatus(owner *account) error {
 	switch {
 	case owner.Deactivated:
 		return newDeactivatedProblem()
+	case owner.Suspended:
+		return newSuspendedProblem()
 	case f.isKeyBlocked(owner.keyHash):
 		return newBlockedAccountProblem()
 	}
@@ -117,6 +119,10 @@ func parseKey(jwk []byte) (*jws.Key, error) {
 		return nil, acme.NewProblem(acme.BadPublicKey, "%.300s", err.Error())
 	}
 	return key, nil
+}
+
+func newSuspendedProblem() *acme.Problem {
+	return acme.NewProblem(acme.Unauthorized, "account is suspended by the CA")
 }
 
 func newDeactivatedProblem() *acme.Problem {

@@ -1,11 +1,11 @@
 package frontend
 
+import "heliotrope.example/mtca/internal/shard/shardapi"
+
 // Suspend refuses new accounts, orders and finalizations until the next Reload, because the operator has replaced the
 // policy and the frontend could not load the new one. Downloads and revocations continue.
 func (f *Frontend) Suspend() {
-	suspended := *f.settings.Load()
-	suspended.isSuspended = true
-	f.settings.Store(&suspended)
+	_ = f.updateSettings(func(configured *activeSettings, _ *shardapi.RuleList) { configured.isSuspended = true }) // The rules were valid before.
 }
 
 // IsSuspended reports whether Suspend is in effect.

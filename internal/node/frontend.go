@@ -49,9 +49,7 @@ func (n *node) startFrontend() (*role, error) {
 		validator.Close()
 		return nil, err
 	}
-	frontend.LookUpEvidence.Handle(n.admin, func(_ context.Context, request *frontend.EvidenceRequest) (*frontend.EvidenceReport, error) {
-		return server.FetchEvidence(request.Serial)
-	})
+	server.RegisterOperations(n.admin)
 	n.registry.MustRegister(server.Gate())
 	public := httpsserver.New(n.publicListener, httpsserver.Config{
 		Handler: server.Serve, Gate: server.Gate(), MaxBufferedBytes: min(bufferedBytesPerCPU*int64(runtime.GOMAXPROCS(0)), maxBufferedBytes),

@@ -32,24 +32,35 @@ func newNameBlocklist() *nameBlocklist {
 	return &nameBlocklist{domains: make(map[string]bool), parents: make(map[string]bool)}
 }
 
-func (b *nameBlocklist) addEntry(entry string) error {
+// NormalizeBlockedName returns the canonical form of a domain, an IP address or an IP range.
+func NormalizeBlockedName(entry string) (string, error) {
 	if address, err := netip.ParseAddr(entry); err == nil {
-		b.prefixes = append(b.prefixes, netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()))
-		return nil
+		return netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()).String(), nil
 	}
 	if prefix, err := netip.ParsePrefix(entry); err == nil && !prefix.Addr().Is4In6() {
-		b.prefixes = append(b.prefixes, prefix)
-		return nil
+		return prefix.Masked().String(), nil
 	}
 	domain, err := idna.Lookup.ToASCII(strings.Trim(strings.TrimPrefix(entry, "*."), "."))
 	if err == nil {
 		err = checkNameSyntax(domain)
 	}
 	if err != nil {
-		return fmt.Errorf("%q is not a domain name, an IP address or an IP range: %w", entry, err)
+		return "", fmt.Errorf("%q is not a domain name, an IP address or an IP range: %w", entry, err)
 	}
-	_, parent, _ := strings.Cut(domain, ".")
-	b.domains[domain], b.parents[parent] = true, true
+	return domain, nil
+}
+
+func (b *nameBlocklist) addEntry(entry string) error {
+	name, err := NormalizeBlockedName(entry)
+	if err != nil {
+		return err
+	}
+	if prefix, err := netip.ParsePrefix(name); err == nil {
+		b.prefixes = append(b.prefixes, prefix)
+		return nil
+	}
+	_, parent, _ := strings.Cut(name, ".")
+	b.domains[name], b.parents[parent] = true, true
 	return nil
 }
 
@@ -72,17 +83,38 @@ func (b *nameBlocklist) containsAddress(address netip.Addr) bool {
 // keyBlocklist holds the SHA-256 hashes of blocked SubjectPublicKeyInfo structures.
 type keyBlocklist map[[sha256.Size]byte]bool
 
-func (b keyBlocklist) addEntry(entry string) error {
+// ParseKeyHash parses the SHA-256 hash of a SubjectPublicKeyInfo, in hexadecimal or base64.
+func ParseKeyHash(entry string) ([sha256.Size]byte, error) {
 	decode := base64.StdEncoding.DecodeString
 	if len(entry) == hex.EncodedLen(sha256.Size) {
 		decode = hex.DecodeString
 	}
 	hash, err := decode(entry)
 	if err != nil || len(hash) != sha256.Size {
-		return fmt.Errorf("%q is not a SHA-256 hash in hexadecimal or base64", entry)
+		return [sha256.Size]byte{}, fmt.Errorf("%q is not a SHA-256 hash in hexadecimal or base64", entry)
 	}
-	b[[sha256.Size]byte(hash)] = true
-	return nil
+	return [sha256.Size]byte(hash), nil
+}
+
+func (b keyBlocklist) addEntry(entry string) error {
+	hash, err := ParseKeyHash(entry)
+	if err == nil {
+		b[hash] = true
+	}
+	return err
+}
+
+// WithBlocked returns a copy of p, which is a result of New, that also blocks names and the keys with keyHashes. Both are as in the files.
+func (p *Policy) WithBlocked(names, keyHashes []string) (_ *Policy, err error) {
+	extended := *p
+	extended.addedNames, extended.addedKeys = *newNameBlocklist(), make(keyBlocklist)
+	for _, name := range names {
+		err = errors.Join(err, extended.addedNames.addEntry(name))
+	}
+	for _, hash := range keyHashes {
+		err = errors.Join(err, extended.addedKeys.addEntry(hash))
+	}
+	return &extended, err
 }
 
 // readListFile passes each entry of the file at path to addEntry. An empty path is an empty list.

@@ -99,7 +99,7 @@ func (p *Policy) checkName(name string) error {
 	if wildcard && (p.checkSuffix("label."+base) != nil || getSuffixParents()[base]) {
 		return errors.New("the wildcard would match a public suffix")
 	}
-	if p.blockedNames.containsName(base, wildcard) {
+	if p.blockedNames.containsName(base, wildcard) || p.addedNames.containsName(base, wildcard) {
 		return errBlocked
 	}
 	return nil
@@ -219,7 +219,7 @@ func (p *Policy) checkAddress(text string) error {
 	if err := ipfilter.Check(address, p.config.AllowedRanges); err != nil {
 		return err
 	}
-	if p.blockedNames.containsAddress(address) {
+	if p.blockedNames.containsAddress(address) || p.addedNames.containsAddress(address) {
 		return errBlocked
 	}
 	return nil

@@ -17,6 +17,13 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
 			return s.respondWithAccount(&shardapi.AccountRequest{ID: account.ID}, reply)
 		})
+	registerHandler(s, mux, shardapi.SuspendAccount, synchronizeAccountWrite[*shardapi.SuspensionRequest](s, state.CommandSuspendAccount),
+		func(request *shardapi.SuspensionRequest, reply func(*shardapi.AccountReply, error)) error {
+			return s.respondWithAccount(&shardapi.AccountRequest{ID: request.ID}, reply)
+		})
+	registerHandler(s, mux, shardapi.GetRules, synchronizeAccountRead[rpc.Empty](s), respondOffLoop(s, readRules[rpc.Empty]))
+	registerHandler(s, mux, shardapi.StoreRules, synchronizeAccountWrite[*shardapi.StoreRulesRequest](s, state.CommandStoreRules),
+		respondOffLoop(s, readRules[shardapi.StoreRulesRequest]))
 	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeAccountRead[shardapi.KeyRequest](s),
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
@@ -25,6 +32,10 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
+}
+
+func readRules[Request any](reader writebuffer.Reader, _ *Request) (*shardapi.RuleList, error) {
+	return state.GetRules(reader)
 }
 
 // synchronizeAccountRead refuses a read while the accounts may be those of old disks. A follower's error names the leader.
@@ -94,7 +105,7 @@ func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*sha
 }
 
 func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
-	id, result := request.ID, new(shardapi.AccountReply)
+	id, result := request.ID, &shardapi.AccountReply{RuleVersion: s.state.GetMetadata().RuleVersion}
 	if request.WithDiversions {
 		result.Diversions = s.state.ListDiversions()
 		result.Backlog = s.leader.describeBacklog()

@@ -73,6 +73,44 @@ func (l *Limits) getLimit(kind Kind) *Limit {
 	}
 }
 
+func listKinds() []Kind {
+	return []Kind{AccountsPerAddress, OrdersPerAccount, CertificatesPerDomain, CertificatesPerNameSet, FailedValidations}
+}
+
+// Check returns an error unless k is the key of a limit.
+func (k Kind) Check() error {
+	if !slices.Contains(listKinds(), k) {
+		return fmt.Errorf("the limit is %.64q, expected one of %q", k, listKinds())
+	}
+	return nil
+}
+
+// HasAccount reports whether the subjects of the limit start with an account's URL.
+func (k Kind) HasAccount() bool { return k == OrdersPerAccount || k == FailedValidations }
+
+// CheckCount returns an error unless count can be that of an override.
+func CheckCount(count int64) error {
+	if count < 1 || count > maxCount {
+		return fmt.Errorf("the count is %d, expected 1 to %d", count, maxCount)
+	}
+	return nil
+}
+
+// Clone returns a copy whose overrides can be set.
+func (l Limits) Clone() Limits {
+	for _, kind := range listKinds() {
+		limit, overrides := l.getLimit(kind), make(map[string]int64)
+		maps.Copy(overrides, limit.Overrides)
+		limit.Overrides = overrides
+	}
+	return l
+}
+
+// SetOverride changes a result of Clone.
+func (l *Limits) SetOverride(kind Kind, subject string, count int64) {
+	l.getLimit(kind).Overrides[subject] = count
+}
+
 // Check reports every invalid value.
 func (l *Limits) Check() error {
 	var errs []error
@@ -81,7 +119,7 @@ func (l *Limits) Check() error {
 			errs = append(errs, fmt.Errorf("rate_limits.%s.%s = %d: expected 1 to %d", kind, key, value, maximum))
 		}
 	}
-	for _, kind := range []Kind{AccountsPerAddress, OrdersPerAccount, CertificatesPerDomain, CertificatesPerNameSet, FailedValidations} {
+	for _, kind := range listKinds() {
 		limit := l.getLimit(kind)
 		require(kind, "count", limit.Count, maxCount)
 		require(kind, "period_hours", limit.PeriodHours, maxPeriodHours)

@@ -51,12 +51,21 @@ func ListRegisteredDomains(identifiers []acme.Identifier) []string {
 
 // checkSubject returns an error if no request has subject, so that an override for it would never apply.
 func checkSubject(kind Kind, subject string) error {
+	expected, err := NormalizeSubject(kind, subject)
+	if err == nil && subject != expected {
+		return fmt.Errorf("expected the key %q", expected)
+	}
+	return err
+}
+
+// NormalizeSubject returns the subject under which the limit kind counts what an operator has typed.
+func NormalizeSubject(kind Kind, subject string) (string, error) {
 	expected := subject
 	switch accountURL, name, hasName := strings.Cut(subject, " "); kind {
 	case AccountsPerAddress, CertificatesPerDomain:
 		identifier := parseIdentifier(strings.TrimSuffix(subject, "/48"))
 		if strings.Contains(identifier.Value, "/") || kind == AccountsPerAddress && identifier.Type != acme.IdentifierIP {
-			return fmt.Errorf("expected an IPv4 address, an IPv6 /48 or, in %s, a registered domain", CertificatesPerDomain)
+			return "", fmt.Errorf("expected an IPv4 address, an IPv6 /48 or, in %s, a registered domain", CertificatesPerDomain)
 		}
 		expected = ListRegisteredDomains([]acme.Identifier{identifier})[0]
 	case CertificatesPerNameSet:
@@ -67,16 +76,13 @@ func checkSubject(kind Kind, subject string) error {
 		expected = FormatNameSet(profile.NormalizeIdentifiers(identifiers))
 	default:
 		if !strings.HasPrefix(accountURL, "https://") || hasName != (kind == FailedValidations) {
-			return fmt.Errorf("expected an account URL, followed in %s by a space and a name", FailedValidations)
+			return "", fmt.Errorf("expected an account URL, followed in %s by a space and a name", FailedValidations)
 		}
 		if hasName {
 			expected = FormatValidation(accountURL, parseIdentifier(name))
 		}
 	}
-	if subject != expected {
-		return fmt.Errorf("expected the key %q", expected)
-	}
-	return nil
+	return expected, nil
 }
 
 // parseIdentifier returns a name or an address that an operator typed in the form that orders hold.

@@ -147,6 +147,14 @@ func (r *Route) GetOrderAge() time.Duration {
 	return 0
 }
 
+// GetRuleVersion returns the shard's last AccountReply.RuleVersion, unless the last probe has failed.
+func (r *Route) GetRuleVersion() (version uint64, isKnown bool) {
+	if reply := r.lastProbe.Load(); reply != nil && (r.failureTime.Load() == nil || r.relay.Load() != nil) {
+		return reply.RuleVersion, true
+	}
+	return 0, false
+}
+
 // GetBacklog returns the shard's last AccountReply.Backlog, or the zero value before the first.
 func (r *Route) GetBacklog() shardapi.Backlog {
 	if reply := r.lastProbe.Load(); reply != nil {

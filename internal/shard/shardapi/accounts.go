@@ -31,6 +31,8 @@ type Account struct {
 	// UpdateIDs holds the IDs of the latest updates, newest first and without gaps. A frontend finds in
 	// it whether a repeated UpdateAccount call has committed.
 	UpdateIDs []uint64
+	// Suspended is set by an operator, and unlike Deactivated is reversible.
+	Suspended bool
 }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts
@@ -58,6 +60,8 @@ type AccountReply struct {
 	// OrderAgeSeconds is the time since the shard's first order, or 0.
 	OrderAgeSeconds int64
 	Backlog         Backlog
+	// RuleVersion is the shard's RuleList.Version.
+	RuleVersion uint64
 }
 
 // Backlog describes the finalized entries of a shard that await certification.

@@ -53,10 +53,20 @@ func (s *State) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *s
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
-	isRestricted := account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint
+	isRestricted := account.Deactivated != current.Deactivated || account.Suspended != current.Suspended || account.Thumbprint != current.Thumbprint
 	if isRestricted && s.observer.OnAccountRestricted != nil {
 		s.observer.OnAccountRestricted(account.ID)
 	}
 	account.Version++
 	return s.putRecord(batch, makeAccountKey(account.ID), account)
+}
+
+// suspendAccount raises the version, so that an update from before the change fails.
+func (s *State) suspendAccount(batch *writebuffer.Buffer, now time.Time, request *shardapi.SuspensionRequest) error {
+	account, err := GetAccount(batch, request.ID)
+	if account == nil || account.Suspended == request.Suspended {
+		return err
+	}
+	account.Suspended = request.Suspended
+	return s.updateAccount(batch, now, account)
 }

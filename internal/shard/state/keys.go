@@ -18,6 +18,7 @@ import (
 const (
 	tableMetadata      = 'm' // -> metadata
 	tableAges          = 't' // -> retention.Timeline
+	tableRules         = 'u' // -> RuleList
 	tableAccounts      = 'a' // account ID -> Account
 	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
 	tableKeyHashes     = 'h' // only format versions 1 and 2 wrote it, and nothing reads it

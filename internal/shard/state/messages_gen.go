@@ -676,8 +676,8 @@ func (z *Layout) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -729,6 +729,7 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.RuleVersion)
 	return
 }
 
@@ -971,6 +972,14 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RuleVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RuleVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -999,6 +1008,7 @@ func (z *Metadata) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -48,6 +48,8 @@ type Metadata struct {
 	LostLogNumber uint16
 	// Layout is nil until a time command sets it, and then never changes.
 	Layout *Layout
+	// RuleVersion is the Version of the stored RuleList.
+	RuleVersion uint64
 }
 
 // Layout describes the state at the time from which commands write to the indexes.

@@ -35,6 +35,8 @@ const (
 	CommandCancelReplacement = 10
 	CommandApplyEvents       = 11
 	CommandMarkKeys          = 12
+	CommandStoreRules        = 13
+	CommandSuspendAccount    = 14
 
 	commandHeaderSize = 1 + 8
 )
@@ -65,7 +67,7 @@ type State struct {
 
 // Observer is notified while a command is applied. Each field may be nil.
 type Observer struct {
-	// OnAccountRestricted is called when an account's key changes or the account is deactivated.
+	// OnAccountRestricted is called when an account's key changes or the account is deactivated, suspended or resumed.
 	OnAccountRestricted func(shardapi.AccountID)
 	OnOrderCreated      func(*shardapi.Order)
 }
@@ -152,6 +154,10 @@ func (s *State) dispatchCommand(batch *writebuffer.Buffer, command []byte) error
 		return applyMessage(batch, command, s.claimReplacement)
 	case CommandCancelReplacement:
 		return applyMessage(batch, command, s.cancelReplacement)
+	case CommandStoreRules:
+		return applyMessage(batch, command, s.storeRules)
+	case CommandSuspendAccount:
+		return applyMessage(batch, command, s.suspendAccount)
 	case CommandMarkKeys:
 		return applyMessage(batch, command, s.markKeys)
 	case CommandApplyEvents:

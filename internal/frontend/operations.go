@@ -1,0 +1,171 @@
+package frontend
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/timeutil"
+)
+
+// The operator's routine changes. Each returns once it is in effect on every frontend.
+const (
+	ChangeRules  admin.Operation[RuleChange, RuleChange]             = "change-rules"
+	ListRules    admin.Operation[admin.Empty, shardapi.RuleList]     = "list-rules"
+	SetSuspended admin.Operation[SuspensionRequest, SuspensionReply] = "set-suspended"
+)
+
+const maxCommentBytes = 1024
+
+// RuleChange adds, replaces or removes rules. In a reply their subjects are normalized.
+type RuleChange struct {
+	Rules     []shardapi.Rule `json:"rules"`
+	IsRemoval bool            `json:"removal"`
+}
+
+// SuspensionRequest names an account by its URL or ID. The node logs Comment.
+type SuspensionRequest struct {
+	Account   string `json:"account"`
+	Suspended bool   `json:"suspended"`
+	Comment   string `json:"comment"`
+}
+
+// SuspensionReply is the result of SetSuspended.
+type SuspensionReply struct {
+	URL       string `json:"url"`
+	IsChanged bool   `json:"changed"`
+}
+
+// RegisterOperations adds the frontend's operations to server.
+func (f *Frontend) RegisterOperations(server *admin.Server) {
+	LookUpEvidence.Handle(server, func(_ context.Context, request *EvidenceRequest) (*EvidenceReport, error) {
+		return f.FetchEvidence(request.Serial)
+	})
+	ChangeRules.Handle(server, f.changeRules)
+	ListRules.Handle(server, func(context.Context, *admin.Empty) (*shardapi.RuleList, error) {
+		err := f.copyRules(f.getShard(0), ruleTimeout)
+		return new(f.getRules()), err
+	})
+	SetSuspended.Handle(server, f.setSuspended)
+}
+
+func (f *Frontend) fetchReferencedAccount(reference string) (*account, error) {
+	id, err := shardapi.ParseAccountReference(reference)
+	if err != nil {
+		return nil, err
+	}
+	fetched, err := f.fetchAccount(id, ruleTimeout)
+	if fetched == nil && err == nil {
+		err = fmt.Errorf("account %s does not exist", id)
+	}
+	return fetched, err
+}
+
+// setSuspended relies on the shard, which withholds the changed account until every lease on the earlier version has ended.
+func (f *Frontend) setSuspended(_ context.Context, request *SuspensionRequest) (*SuspensionReply, error) {
+	current, err := f.fetchReferencedAccount(request.Account)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := shardapi.SuspendAccount.Call(f.getShard(current.ID.Shard()), &shardapi.SuspensionRequest{ID: current.ID, Suspended: request.Suspended}, ruleTimeout)
+	if err == nil && (reply.Account == nil || reply.Account.Suspended != request.Suspended) {
+		err = fmt.Errorf("another command has changed account %s meanwhile", current.ID)
+	}
+	return &SuspensionReply{URL: current.url, IsChanged: current.Suspended != request.Suspended}, err
+}
+
+// normalizeRule checks rule, and gives it the subject under which it is stored.
+func (f *Frontend) normalizeRule(rule *shardapi.Rule, isRemoval bool) (err error) {
+	if len(rule.Comment) > maxCommentBytes {
+		return fmt.Errorf("the comment has %d bytes, expected at most %d", len(rule.Comment), maxCommentBytes)
+	}
+	switch rule.Subject = strings.TrimSpace(rule.Subject); rule.Kind {
+	case shardapi.RuleBlockedName:
+		rule.Subject, err = profile.NormalizeBlockedName(rule.Subject)
+		return err
+	case shardapi.RuleBlockedKey:
+		hash, err := profile.ParseKeyHash(rule.Subject)
+		rule.Subject = hex.EncodeToString(hash[:])
+		return err
+	}
+	kind := quota.Kind(rule.Kind)
+	if err := kind.Check(); err != nil {
+		return err
+	}
+	if err := quota.CheckCount(rule.Count); err != nil && !isRemoval {
+		return err
+	}
+	if reference, _, _ := strings.Cut(rule.Subject, " "); kind.HasAccount() {
+		owner, err := f.fetchReferencedAccount(reference)
+		if err != nil {
+			return err
+		}
+		rule.Subject = owner.url + rule.Subject[len(reference):]
+	}
+	rule.Subject, err = quota.NormalizeSubject(kind, rule.Subject)
+	rule.Subject = strings.TrimPrefix(rule.Subject, f.getAccountURLPrefix())
+	return err
+}
+
+// apply returns a copy of rules with the change.
+func (c *RuleChange) apply(rules []shardapi.Rule) ([]shardapi.Rule, error) {
+	changed := slices.SortedFunc(slices.Values(c.Rules), shardapi.CompareRules)
+	changed = slices.CompactFunc(changed, func(a, b shardapi.Rule) bool { return shardapi.CompareRules(a, b) == 0 })
+	for _, rule := range changed {
+		if _, found := slices.BinarySearchFunc(rules, rule, shardapi.CompareRules); c.IsRemoval && !found {
+			return nil, fmt.Errorf("there is no rule %s for %s; those of the cluster file are changed there", rule.Kind, rule.Subject)
+		}
+	}
+	rules = slices.DeleteFunc(slices.Clone(rules), func(rule shardapi.Rule) bool {
+		_, found := slices.BinarySearchFunc(changed, rule, shardapi.CompareRules)
+		return found
+	})
+	if c.IsRemoval {
+		return rules, nil
+	}
+	rules = slices.SortedFunc(slices.Values(append(rules, changed...)), shardapi.CompareRules)
+	byteCount := 0
+	for _, rule := range rules {
+		byteCount += len(rule.Subject) + len(rule.Comment)
+	}
+	if byteCount > shardapi.MaxRuleBytes {
+		return nil, fmt.Errorf("all rules would have %d bytes, expected at most %d; move some to the cluster file", byteCount, shardapi.MaxRuleBytes)
+	}
+	return rules, nil
+}
+
+func (f *Frontend) changeRules(ctx context.Context, change *RuleChange) (*RuleChange, error) {
+	for index := range change.Rules {
+		if err := f.normalizeRule(&change.Rules[index], change.IsRemoval); err != nil {
+			return nil, err
+		}
+	}
+	// The first shard may have lost a list that another one has. If that one is down too, this change replaces its list.
+	_ = f.copyRulesToAll()
+	for isStored := false; !isStored; {
+		previous := f.getRules()
+		rules, err := change.apply(previous.Rules)
+		if err != nil {
+			return nil, err
+		}
+		next := shardapi.RuleList{Version: max(previous.Version+1, uint64(f.config.Clock.Now().UnixNano())), Rules: rules}
+		stored, err := shardapi.StoreRules.Call(f.getShard(0), &shardapi.StoreRulesRequest{List: next, MaxPreviousVersion: previous.Version}, ruleTimeout)
+		if err == nil {
+			err = f.adoptRules(stored)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("shard-1, which orders the changes, may not have stored this one: %w", err)
+		}
+		isStored = stored.Version == next.Version && slices.Equal(stored.Rules, next.Rules) // Otherwise another command came first.
+	}
+	if err := f.copyRulesToAll(); err != nil {
+		return nil, fmt.Errorf("the change is stored, and frontends that reach shard-1 apply it; it will be copied to the shards that did not respond: %w", err)
+	}
+	return change, timeutil.Sleep(ctx, shardapi.WithholdTime)
+}

@@ -1,0 +1,73 @@
+package shardapi
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+//msgp:vartuple Rule RuleList StoreRulesRequest SuspensionRequest
+
+// Rules are the settings that operators change while the CA runs. Every account shard stores the whole list, so that no shard's outage hides it.
+// The first shard orders the changes, and frontends copy the highest version to the others. Each AccountReply names its shard's version, and a
+// frontend loads that before it uses the account. So once all account shards have a version and WithholdTime has passed, every request meets it.
+var (
+	GetRules = rpc.NewMethod[rpc.Empty, RuleList](440, "shard.GetRules", rpc.RoleFrontend)
+	// StoreRules returns the list that is stored afterwards.
+	StoreRules = rpc.NewMethod[StoreRulesRequest, RuleList](441, "shard.StoreRules", rpc.RoleFrontend)
+)
+
+// MaxRuleBytes bounds the subjects and comments of all rules, which every frontend copies after a change.
+const MaxRuleBytes = 2 << 20
+
+// The kinds of rules that block their subject. Every other kind is the key of a rate limit.
+const (
+	RuleBlockedName = "blocked_name"
+	RuleBlockedKey  = "blocked_key"
+)
+
+// Rule blocks a name or a key, or replaces the count of one rate limit for one subject. A subject names an account by its ID.
+type Rule struct {
+	Kind    string `json:"kind"`
+	Subject string `json:"subject"`
+	Count   int64  `json:"count,omitzero"`
+	Comment string `json:"comment,omitempty"`
+}
+
+// CompareRules orders rules by kind and subject.
+func CompareRules(a, b Rule) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Subject, b.Subject))
+}
+
+// RuleList is sorted by CompareRules.
+type RuleList struct {
+	// Version is 0 before the first change. It follows the clock, so that a list never shares it with one that a shard has lost.
+	Version uint64 `json:"-"`
+	Rules   []Rule `json:"rules"`
+}
+
+// StoreRulesRequest stores List if its version is higher than the stored one, and that is at most MaxPreviousVersion.
+type StoreRulesRequest struct {
+	List               RuleList
+	MaxPreviousVersion uint64
+}
+
+// SuspendAccount sets Account.Suspended. Unlike UpdateAccount it has no precondition, so the subscriber's own updates cannot delay it.
+var SuspendAccount = rpc.NewMethod[SuspensionRequest, AccountReply](442, "shard.SuspendAccount", rpc.RoleFrontend)
+
+// SuspensionRequest starts or ends a suspension.
+type SuspensionRequest struct {
+	ID        AccountID
+	Suspended bool
+}
+
+// ParseAccountReference parses an account as an operator gives it: its URL, or the ID with which that ends.
+func ParseAccountReference(text string) (AccountID, error) {
+	id, ok := ParseAccountID(text[strings.LastIndexByte(text, '/')+1:])
+	if !ok {
+		return id, fmt.Errorf("%.200q is neither an account URL nor an account ID", text)
+	}
+	return id, nil
+}
