@@ -3,6 +3,7 @@ package mirror
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -80,13 +81,14 @@ func (m *Mirror) SetLogs(configs []LogConfig) error {
 }
 
 // needsReopening reports whether the log must be opened again for config to take effect. A log that serves reads without
-// its floor stays open, unless it was opened as frozen, and so never asks for its floor.
+// its floor stays open, unless config changes how the floor is obtained. A log that was opened as frozen never asks for it.
 func (l *mirroredLog) needsReopening(config LogConfig) bool {
 	view := l.view.Load()
 	if l.JoinIndex != config.JoinIndex {
 		return true
 	}
-	return view.floorError != nil && !config.IsFrozen && (l.IsFrozen || view.checkServing() != nil)
+	isFloorQueryChanged := l.IsFrozen || l.FloorFromCheckpoint != config.FloorFromCheckpoint || !slices.Equal(l.URLs, config.URLs)
+	return view.floorError != nil && !config.IsFrozen && (isFloorQueryChanged || view.checkServing() != nil)
 }
 
 func (l *mirroredLog) setFrozen(isFrozen bool) {

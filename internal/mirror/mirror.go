@@ -53,6 +53,8 @@ type LogConfig struct {
 	// Sources, at least one, serve the log itself below SourcePath, such as "/1".
 	Sources    []mirrorclient.Transport
 	SourcePath string
+	// URLs are those of Sources and Peers. SetLogs compares them to detect a change.
+	URLs []string
 	// FloorFromCheckpoint is for a log whose sources have no /sealed-size.
 	FloorFromCheckpoint bool
 	// JoinIndex is where the mirror joined a pruned log. It has never stored the earlier entries.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,7 +63,7 @@ func (n *node) listMirroredLogs(cas []config.AcceptedCA) (logs []mirror.LogConfi
 		sources, peers := newTransports(ca.URLs), newTransports(ca.PeerURLs)
 		for _, number := range ca.LogNumbers {
 			logs = append(logs, mirror.LogConfig{
-				Origin: mtc.LogOrigin(ca.Verifier.ID(), number), Verifier: ca.Verifier, Peers: peers,
+				Origin: mtc.LogOrigin(ca.Verifier.ID(), number), Verifier: ca.Verifier, Peers: peers, URLs: slices.Concat(ca.URLs, ca.PeerURLs),
 				Sources: sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: ca.FloorFromCheckpoint,
 				JoinIndex: ca.MinimumIndexes[fmt.Sprint(number)], IsFrozen: ca.Frozen,
 			})
