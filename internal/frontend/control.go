@@ -68,10 +68,10 @@ func (f *Frontend) fetchPrecedent(e *exchange, identifiers []acme.Identifier) (s
 }
 
 // findPrecedentOn returns the highest precedent of order that shards report in time.
-func (f *Frontend) findPrecedentOn(shards []uint16, order *shardapi.Order) shardapi.Precedent {
+func (f *Frontend) findPrecedentOn(e *exchange, shards []uint16, order *shardapi.Order) shardapi.Precedent {
 	timeouts := make(map[uint16]time.Duration)
 	for _, shard := range shards {
-		timeouts[shard] = optionalShardTimeout
+		timeouts[shard] = min(e.getTimeout(), optionalShardTimeout)
 	}
 	// After an error the order is charged, and all shards are asked before it is rejected.
 	control, _ := f.mergeControl(&shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, timeouts, showsOwnPrecedent)

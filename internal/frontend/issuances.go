@@ -34,14 +34,14 @@ type issuanceRecord struct {
 
 // fetchStatus returns a stale status only if no reader has a current one. It does not wait for one to become current.
 func (f *Frontend) fetchStatus(serial mtc.Serial, timeout time.Duration) (*readerapi.SerialStatus, error) {
-	settings := f.settings.Load()
+	settings, deadline := f.settings.Load(), time.Now().Add(timeout)
 	status, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: serial, AcceptsStale: true}, timeout)
 	if err != nil || !status.IsStale {
 		return status, err
 	}
 	results := make(chan *readerapi.SerialStatus, len(settings.ReaderMembers))
 	for _, reader := range settings.ReaderMembers {
-		readerapi.GetStatus.Go(reader, &readerapi.StatusRequest{Serial: serial}, min(timeout, currentStatusTimeout), func(current *readerapi.SerialStatus, _ error) {
+		readerapi.GetStatus.Go(reader, &readerapi.StatusRequest{Serial: serial}, min(time.Until(deadline), currentStatusTimeout), func(current *readerapi.SerialStatus, _ error) {
 			results <- current
 		})
 	}

@@ -125,7 +125,7 @@ func (f *Frontend) attemptOrder(
 		}
 		exemption := reply.Denial.Exemption
 		if limits.RequiresPrecedent && !reply.Denial.HasPrecedent {
-			limits.Precedent, limits.RequiresPrecedent = f.findPrecedentOn(formerShards, &request.Order), false
+			limits.Precedent, limits.RequiresPrecedent = f.findPrecedentOn(e, formerShards, &request.Order), false
 			if limits.Precedent != shardapi.PrecedentNone {
 				continue
 			}

@@ -94,3 +94,30 @@ func TestStaleStatusPermitsAReplacementButNoRenewalInformationOrRateLimit(t *tes
 	testutil.RequireNoError(t, node.getRenewalInfo(first))
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.RateLimited)
 }
+
+// timeoutRecorder fails the calls of one method, and reports their timeouts.
+type timeoutRecorder struct {
+	rpc.Caller
+	method   uint16
+	timeouts chan time.Duration
+}
+
+func (r timeoutRecorder) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if method != r.method {
+		r.Caller.Send(method, request, timeout, done)
+		return
+	}
+	r.timeouts <- timeout
+	done(nil, rpc.ErrUnavailable)
+}
+
+func TestSearchForAPrecedentEndsWithTheRequest(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	recorder := timeoutRecorder{node.shards[0], shardapi.GetControl.ID(), make(chan time.Duration, 1)}
+	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{recorder} })
+	const remaining = optionalShardTimeout / 10
+	node.findPrecedentOn(&exchange{startTime: time.Now().Add(remaining - responseTimeout)}, []uint16{0}, new(shardapi.Order))
+	if timeout := <-recorder.timeouts; timeout > remaining {
+		t.Errorf("the timeout is %v, expected at most %v", timeout, remaining)
+	}
+}

@@ -169,8 +169,8 @@ func (e *Event) exchangeDemands(demands []*demand, isWrite bool, deadline time.T
 	results := make(chan result, len(demands))
 	pendingCount := e.sendDemands(demands, isWrite, deadline, func(refusal *shardapi.Refusal, err error) { results <- result{refusal, err} })
 	var merged result
-	ticker := time.NewTicker(outageCheckInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(min(outageCheckInterval, time.Until(deadline)))
+	defer timer.Stop()
 	for pendingCount > 0 {
 		select {
 		case next := <-results:
@@ -179,10 +179,12 @@ func (e *Event) exchangeDemands(demands []*demand, isWrite bool, deadline time.T
 			if next.refusal != nil && (merged.refusal == nil || next.refusal.Wait > merged.refusal.Wait) {
 				merged.refusal = next.refusal
 			}
-		case now := <-ticker.C:
-			if now.After(deadline) || e.hasLostShard(demands) {
+		case <-timer.C:
+			remaining := time.Until(deadline)
+			if remaining <= 0 || e.hasLostShard(demands) {
 				pendingCount, merged.err = 0, errTimeout
 			}
+			timer.Reset(min(outageCheckInterval, remaining))
 		}
 	}
 	switch {

@@ -104,3 +104,21 @@ func TestEventIsNotSentAfterItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestEventBehindASlowCallEndsAtItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		charge, own, _ := newTestLimiter()
+		own.isSilent.Store(true)
+		var slowCall sync.WaitGroup
+		slowCall.Go(func() { _ = charge(time.Minute) }) // It fails like the others.
+		synctest.Wait()
+		for _, timeout := range []time.Duration{-time.Second, outageCheckInterval / 2, outageCheckInterval * 3 / 2} {
+			startTime := time.Now()
+			if err := charge(timeout); !errors.Is(err, rpc.ErrUnavailable) || time.Since(startTime) != max(timeout, 0) {
+				t.Errorf("with a timeout of %v, the error after %v is %v, expected ErrUnavailable", timeout, time.Since(startTime), err)
+			}
+		}
+		slowCall.Wait()
+		time.Sleep(time.Second)
+	})
+}
