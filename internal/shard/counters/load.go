@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// After serialRecordCount records, goroutines read the rest, each for rangeSeconds of expiries at a time. One would take
-	// 10 s for the 20 million of a storm. The simulator's states stay below that count.
+	// After serialRecordCount records, goroutines read the rest, each for rangeSeconds of expiries at a time, because a storm
+	// leaves 20 million. The simulator's states stay below that count, so only one goroutine reads its disks.
 	serialRecordCount = 100_000
 	rangeSeconds      = 32
 	// stagedRecordCount records are inserted into a partition together.
@@ -64,6 +64,15 @@ func (s *store) load(reader writebuffer.Reader, prefix byte, shardTime time.Time
 		})
 		next, err = l.loadRange(upper, end, 0)
 	}
+	err = errors.Join(err, workers.Wait())
+	for i := range s.partitions {
+		workers.Go(func() error {
+			p := &s.partitions[i]
+			p.resize(s.now)
+			p.sweptSize = len(p.others)
+			return nil
+		})
+	}
 	return errors.Join(err, workers.Wait())
 }
 
@@ -108,7 +117,7 @@ func (l *loader) insertRecords(index int, records []loadedRecord) {
 		if index == partitionCount {
 			l.holds[loaded.key] = loaded.record
 		} else {
-			l.partitions[index].put(loaded.key, loaded.record, l.now)
+			l.partitions[index].appendRecord(loaded.key, loaded.record)
 		}
 	}
 }

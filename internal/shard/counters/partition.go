@@ -112,6 +112,22 @@ func (p *partition) put(key uint64, stored record, now time.Duration) {
 	p.putSlot(packed)
 }
 
+// appendRecord adds a record for a new key during a load, in which slots is a list. resize then makes it a table.
+func (p *partition) appendRecord(key uint64, stored record) {
+	packed, fits := p.intervals.pack(key, stored)
+	if !fits {
+		p.others[key] = stored
+		return
+	}
+	if previous := p.slots; p.usedCount == len(previous.Items) {
+		p.slots = hugepages.NewArray[slot](2 * p.usedCount)
+		copy(p.slots.Items, previous.Items)
+		previous.Free()
+	}
+	p.slots.Items[p.usedCount] = packed
+	p.usedCount++
+}
+
 func (p *partition) putSlot(packed slot) {
 	target := &p.slots.Items[p.findSlot(packed.getKey())]
 	if target.second == 0 {

@@ -6,10 +6,12 @@
 package hashindex
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/writebuffer"
@@ -61,10 +63,7 @@ func (x *Index) makeRecordKey(generation uint32, hash Hash) []byte {
 func Load(reader writebuffer.Reader, tables Tables) (*Index, error) {
 	x := &Index{tables: tables, openHashes: make(map[Hash]struct{})}
 	x.segments.Store(new([]*segment))
-	err := reader.Scan([]byte{tables.Summaries}, []byte{tables.Summaries + 1}, func(key, value []byte) (bool, error) {
-		return true, x.loadSummary(key, value)
-	})
-	if err != nil {
+	if err := x.loadSummaries(reader); err != nil {
 		return nil, err
 	}
 	x.reserveSegment(x.openNumber)
@@ -79,23 +78,38 @@ func Load(reader writebuffer.Reader, tables Tables) (*Index, error) {
 	})
 }
 
-func (x *Index) loadSummary(key, value []byte) error {
-	switch {
-	case len(key) == 1 && len(value) == 4:
-		x.openNumber = binary.BigEndian.Uint32(value)
-		return nil
-	case len(key) != 1+4 || len(value) < 8 || (len(value)-8)%tagBytes != 0 || len(value) > 8+generationSize*tagBytes:
-		return fmt.Errorf("index summary %x has %d bytes, expected 8 and up to %d tags of %d", key, len(value), generationSize, tagBytes)
+// loadSummaries fills each segment on another goroutine, while it reads the summaries of the next.
+func (x *Index) loadSummaries(reader writebuffer.Reader) error {
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	var current *segment
+	var pending []summary // of current
+	fillCurrent := func() {
+		filling.Wait()
+		if filled, summaries := current, pending; filled != nil {
+			filling.Go(func() { filled.fill(summaries) })
+		}
 	}
-	number := binary.BigEndian.Uint32(key[1:])
-	x.closed = append(x.closed, closedGeneration{number, int64(binary.BigEndian.Uint64(value))})
-	x.openNumber = max(x.openNumber, number+1)
-	last := x.reserveSegment(number)
-	for tags := value[8:]; len(tags) > 0; tags = tags[tagBytes:] {
-		slot, entry := last.findFreeSlot(parseTag(tags), number)
-		*slot = entry // No lookup runs yet, and an atomic store would keep the cache misses from overlapping.
-	}
-	return nil
+	defer fillCurrent()
+	return reader.Scan([]byte{x.tables.Summaries}, []byte{x.tables.Summaries + 1}, func(key, value []byte) (bool, error) {
+		switch {
+		case len(key) == 1 && len(value) == 4:
+			x.openNumber = binary.BigEndian.Uint32(value)
+			return true, nil
+		case len(key) != 1+4 || len(value) < 8 || (len(value)-8)%tagBytes != 0 || len(value) > 8+generationSize*tagBytes:
+			return false, fmt.Errorf("index summary %x has %d bytes, expected 8 and up to %d tags of %d", key, len(value), generationSize, tagBytes)
+		}
+		number := binary.BigEndian.Uint32(key[1:])
+		x.closed = append(x.closed, closedGeneration{number, int64(binary.BigEndian.Uint64(value))})
+		x.openNumber = max(x.openNumber, number+1)
+		if last := x.reserveSegment(number); last != current {
+			fillCurrent()
+			current, pending = last, nil
+		}
+		current.recordCount += (len(value) - 8) / tagBytes
+		pending = append(pending, summary{number, bytes.Clone(value[8:])})
+		return true, nil
+	})
 }
 
 // reserveSegment makes the last segment one with room for generation, and returns it.
@@ -125,7 +139,9 @@ func (x *Index) addHash(hash Hash) {
 	if _, isPresent := x.openHashes[hash]; !isPresent {
 		x.openHashes[hash] = struct{}{}
 		segments := *x.segments.Load()
-		atomic.StoreUint32(segments[len(segments)-1].findFreeSlot(parseTag(hash[:]), x.openNumber))
+		last := segments[len(segments)-1]
+		last.recordCount++
+		atomic.StoreUint32(last.findFreeSlot(parseTag(hash[:]), x.openNumber))
 	}
 }
 
@@ -163,11 +179,11 @@ func (x *Index) CloseGeneration(buffer *writebuffer.Buffer, closeTime int64) {
 		tags = append(tags, parseTag(hash[:]))
 	}
 	slices.Sort(tags)
-	summary := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(tags)*tagBytes), uint64(closeTime))
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(tags)*tagBytes), uint64(closeTime))
 	for _, t := range tags {
-		summary = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(summary, uint32(t>>16)), uint16(t))
+		encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(encoded, uint32(t>>16)), uint16(t))
 	}
-	buffer.Set(makeGenerationKey(x.tables.Summaries, x.openNumber), summary)
+	buffer.Set(makeGenerationKey(x.tables.Summaries, x.openNumber), encoded)
 	x.closed = append(x.closed, closedGeneration{x.openNumber, closeTime})
 	x.openNumber++
 	clear(x.openHashes)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -178,6 +179,30 @@ func TestLookupOfAnAbsentHashReadsNothing(t *testing.T) {
 	}
 	if reader.getCount > recordCount/10_000 {
 		t.Errorf("%d lookups made %d reads", recordCount, reader.getCount)
+	}
+}
+
+// BenchmarkLoad reads an index of 40 million records.
+func BenchmarkLoad(b *testing.B) {
+	buffer, random := buffertest.Open(b, vfs.NewMem()), rand.NewChaCha8([32]byte{})
+	for generation := range uint32(40_000_000 / generationSize) {
+		tags := make([]uint64, generationSize)
+		for i := range tags {
+			tags[i] = random.Uint64()
+		}
+		slices.Sort(tags)
+		encoded := make([]byte, 8)
+		for _, t := range tags {
+			encoded = append(encoded, binary.BigEndian.AppendUint64(nil, t)[:tagBytes]...)
+		}
+		testutil.RequireNoError(b, buffer.Update(func() error {
+			buffer.Set(makeGenerationKey(testTables.Summaries, generation), encoded)
+			return nil
+		}))
+	}
+	testutil.RequireNoError(b, buffer.Flush())
+	for b.Loop() {
+		testutil.Must(Load(buffer, testTables))
 	}
 }
 

@@ -62,8 +62,28 @@ func (s *segment) findFreeSlot(t tag, generation uint32) (slot *uint32, value ui
 			index = 0
 		}
 	}
-	s.recordCount++
 	return &slots[index], fingerprint<<offsetBits | (generation - s.first)
+}
+
+// summary is the tags of a closed generation, in ascending order.
+type summary struct {
+	generation uint32
+	tags       []byte
+}
+
+// fill inserts summaries before any lookup. It completes one stripe of the table after the other, which stays in the processor's cache.
+func (s *segment) fill(summaries []summary) {
+	const stripeCount, stripeBits = 128, 8*tagBytes - 7
+	for stripe := range tag(stripeCount) {
+		for i := range summaries {
+			tags := summaries[i].tags
+			for ; len(tags) > 0 && parseTag(tags)>>stripeBits <= stripe; tags = tags[tagBytes:] {
+				slot, value := s.findFreeSlot(parseTag(tags), summaries[i].generation)
+				*slot = value
+			}
+			summaries[i].tags = tags
+		}
+	}
 }
 
 // appendGenerations appends the generations that may contain t.
