@@ -61,3 +61,14 @@ time-ordered keys no longer overlap the random-key indexes; rewritten bytes were
 The sort later gave way to an iterator over the batch's own index. It had taken 2.6 µs per order and replica in a profile.
 
 Not tried: reusing log files to avoid allocating page cache, and applying on followers in larger batches.
+
+## What remains of an entry's cost
+
+After gRPC was replaced and the archive node got its segments, `perf` of six shard replicas at 400 orders/s (0.27 cores, one run on a busy machine) gave these shares: the state machine 14%, the log's write and
+fdatasync 13%, the checks for deleted files 2.5%, sockets and TLS about 25%, the scheduler 16%, Raft with its encoding about 5%, and the leader's side of an append to the archive 1.5%. A follower is woken by one message
+for each entry, and makes one fdatasync. Checksums do not show. So `raftgroup` has little left of its own, and these were rejected on paper:
+
+| Option | Estimated gain at 4,000 certificates/s on 2 shards | Cost |
+|---|---|---|
+| Send entries at once only to a quorum, and to the others with the heartbeat | 9 µs per certificate | One slow fsync of a follower delays the commit, and no second follower is ready to lead |
+| Overwrite log files of zeros | 4 µs | Each byte is written twice |

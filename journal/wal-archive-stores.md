@@ -7,7 +7,7 @@
 | Option | Result |
 |---|---|
 | Pebble | It has group commit and ordered listing. But one corrupt block or a full disk stops the whole database, for all groups. Not built. |
-| Append-only segments | One fdatasync for several groups, but it needs its own index, compaction and recovery. Not built. |
+| Append-only segments | One fdatasync for several groups, but it needs its own index, compaction and recovery. [Built later](#segments), for log objects. |
 | A file for each object, written under its final name | One fsync. A power loss would leave a torn newest object, which looks like corruption of acknowledged data, exactly when all replicas restart too. |
 | A temporary file, a rename and a directory fsync | Chosen. 0.71 ms for 4 KiB. |
 
@@ -15,11 +15,23 @@ At 400 orders/s with one shard, the node used 0.09 cores, which is 221 to 233 of
 orders: two thirds are the system calls of the creates, and `openat` alone is 36%. Segments would remove most of it. They become worthwhile if a store with many groups, each of which
 adds its own appends, runs out of CPU or IOPS.
 
-The names are in a B-tree in memory. With a million objects, listing the newest two takes 6.5 µs and the start 3.0 s (`BenchmarkAppendAmongAMillionObjects`). A list in
+The names are in a B-tree in memory. With a million objects, listing the newest two takes 6.5 µs and the start 3.0 s. A list in
 memory would keep reporting deleted files, and the leader would keep extending a log without a beginning. So each call checks the files that its result depends on, and
 a mismatch starts a new incarnation, as a restart does. That one rule covers a deleted file, directory and `data_dir`, and a failed directory fsync.
 
 The test that fails each disk operation in turn found an older bug: `durablefile.CreateDirectory` took a failed `stat` for an existing directory, so a parent could stay unsynchronized.
+
+## Segments
+
+The file for each append took [three quarters of the node's CPU time](wal-archive-cost.md), so log objects now go to segments. Blobs and manifests stay files, and so does a log object that is not the newest, which only a fenced writer creates.
+
+| Question | Choice |
+|---|---|
+| Compaction | None. Log objects are pruned oldest first, and the store's contract already let a crash undo a deletion. So a deletion is only in memory until its segment is empty. |
+| A torn record, or a corrupt one? | Without a second fsync, only the content tells. A last record is torn if the file ends within it, or if it fails its checksum and has a sector of zeros, which ciphertext never has. Any other mismatch stays listed, and readers find it corrupt. |
+| A corrupt header of the last record | Its name is lost, so the archive would look complete but older. The store reports the newest known object as corrupt instead. |
+| The time of a start | A full segment gets an index file, without fsync. Only the others are scanned. |
+| Another program replaces or truncates the open segment | Writes to it would succeed. Each append compares the size at its path before and after. |
 
 ## Identity
 
