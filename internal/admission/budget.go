@@ -52,12 +52,12 @@ type cpuBudget struct {
 	meanDelay time.Duration
 }
 
-// renew starts a tick after one that was late by delay.
-func (b *cpuBudget) renew(delay time.Duration) {
+// renew starts a tick after one that was late by delay. target is the mean delay to aim at.
+func (b *cpuBudget) renew(delay, target time.Duration) {
 	elapsed := (tickInterval + delay).Seconds()
 	b.meanDelay += time.Duration(float64(min(delay, maxDelaySample)-b.meanDelay) * elapsed / (smoothingTime.Seconds() + elapsed))
-	// In one second the size changes by the ratio of targetDelay to the mean delay.
-	factor := math.Pow(float64(targetDelay)/float64(max(b.meanDelay, idleDelay)), min(elapsed, 1))
+	// In one second the size changes by the ratio of target to the mean delay.
+	factor := math.Pow(float64(target)/float64(max(b.meanDelay, idleDelay)), min(elapsed, 1))
 	switch {
 	case b.balance > 0:
 		factor = min(factor, 1)

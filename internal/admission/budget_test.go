@@ -9,7 +9,7 @@ import (
 func exhaustBudgets(gate *Gate, duration time.Duration) {
 	for range duration / tickInterval {
 		gate.cpu.balance, gate.backend.balance = 0, 0
-		gate.cpu.renew(0)
+		gate.cpu.renew(0, targetDelay)
 		gate.backend.renew()
 	}
 }
@@ -25,7 +25,7 @@ func TestDemandRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
 
 func TestPunctualTicksRaiseTheBudgetDespiteAPause(t *testing.T) {
 	gate := NewGate(32)
-	gate.cpu.renew(300 * time.Millisecond)
+	gate.cpu.renew(300*time.Millisecond, targetDelay)
 	exhaustBudgets(gate, 20*tickInterval)
 	if gate.cpu.size < 2*initialBudget {
 		t.Errorf("the budget is %v at a mean delay of %v, expected at least %v", gate.cpu.size, gate.cpu.meanDelay, 2*initialBudget)

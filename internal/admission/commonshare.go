@@ -8,6 +8,9 @@ const (
 	// A network may submit unrewardedBurst of work that has to wait, which covers an order of 100 names, and then
 	// 1/unrewardedDivisor of one CPU.
 	unrewardedBurst, unrewardedDivisor = 100 * time.Millisecond, 100
+	// While the common share gets over minCommonFraction of the admitted work, the gate aims at commonTargetDelay. Each of an order's
+	// steps waits for the CPU several times, and the last few percent of it would only go to those networks.
+	minCommonFraction, commonTargetDelay = 0.05, targetDelay / 5
 )
 
 // commonShareTable finds the networks that keep submitting work to a busy gate and complete no order. Addresses are cheap
@@ -16,6 +19,8 @@ const (
 type commonShareTable struct {
 	entries [counterCount]unrewardedWork
 	epoch   time.Time
+	// The costs that were admitted in about the last second, in all and in the common share.
+	recentCost, recentCommonCost float64
 }
 
 type unrewardedWork struct {
@@ -49,6 +54,16 @@ func (t *commonShareTable) removeNetwork(index, network uint64) {
 	if t.entries[index].network == network {
 		t.entries[index] = unrewardedWork{}
 	}
+}
+
+// selectTargetDelay is called for each tick, with its duration.
+func (t *commonShareTable) selectTargetDelay(elapsed time.Duration) time.Duration {
+	t.recentCost /= 1 + elapsed.Seconds()
+	t.recentCommonCost /= 1 + elapsed.Seconds()
+	if t.recentCommonCost > minCommonFraction*t.recentCost {
+		return commonTargetDelay
+	}
+	return targetDelay
 }
 
 // selectShare returns the client whose turns work uses while it waits.

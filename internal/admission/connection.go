@@ -14,8 +14,9 @@ const (
 	prepaidOrderCost = time.Millisecond
 	// prepaymentLifetime covers the directory, a nonce, renewal information and a registration of a distant client.
 	prepaymentLifetime = 5 * time.Second
-	// A network has a pool for poolLifetime after one of its connections has carried a second order.
-	poolLifetime = 30 * time.Second
+	// An order on a used connection adds reuseScore to its network's score, up to maxPoolScore, and one on a new connection
+	// subtracts 1. From minPoolScore the network has a pool.
+	reuseScore, minPoolScore, maxPoolScore = 4, 64, 4096
 	// minPooledRatePerCPU is the rate of handshakes, per second, that is admitted whatever the budget while one of a pool waits.
 	minPooledRatePerCPU = 256
 )
@@ -30,18 +31,20 @@ type Connection struct {
 
 // poolTable recognizes the networks that reuse their connections.
 type poolTable struct {
-	// ends holds Unix seconds, by the hash of a network.
-	ends [counterCount]uint32
+	scores [counterCount]int16 // by the hash of a network
 	// lastHandshakeTime is when the latest handshake of a pool had to wait.
 	lastHandshakeTime time.Time
 }
 
-func (g *Gate) recordConnectionUse(work *Work, now time.Time) {
+func (g *Gate) recordConnectionUse(work *Work) {
 	if !work.IsOrder || work.Connection == nil {
 		return
 	}
+	score := &g.pools.scores[g.priorities.hashNetwork(work.Client)]
 	if work.Connection.hasOrdered {
-		g.pools.ends[g.priorities.hashNetwork(work.Client)] = uint32(now.Add(poolLifetime).Unix())
+		*score = min(*score+reuseScore, maxPoolScore)
+	} else {
+		*score = max(*score-1, 0)
 	}
 	work.Connection.hasOrdered = true
 }
@@ -50,7 +53,7 @@ func (g *Gate) recordConnectionUse(work *Work, now time.Time) {
 func (g *Gate) prepareHandshake(item *Item, work *Work, now time.Time) {
 	switch {
 	case work.IsInCommonShare():
-	case g.pools.ends[g.priorities.hashNetwork(work.Client)] > uint32(now.Unix()):
+	case g.pools.scores[g.priorities.hashNetwork(work.Client)] >= minPoolScore:
 		g.pools.lastHandshakeTime = now
 	case work.Connection != nil:
 		item.prepaying, item.cpuTime = work.Connection, work.Cost+prepaidOrderCost

@@ -82,7 +82,7 @@ func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {
 	}
 	now = now.Add(maxHandshakeWait)
 	gate.Tick(0, now)
-	for range 2 {
+	for range 20 {
 		gate.Submit(&Work{Client: pool, Cost: orderCost, IsOrder: true, Connection: reused}, ignoringWaiter{}, now)
 	}
 	if submitHandshakes(); admittedCount != 100 || connections[len(connections)-1].prepaidCost > 0 {

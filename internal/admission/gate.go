@@ -170,7 +170,7 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 	if work.Kind == Request {
 		g.ceiling.offeredCost += work.Cost
 		g.majority.addRequest(work.Client)
-		g.recordConnectionUse(work, now)
+		g.recordConnectionUse(work)
 	}
 	queue := g.queues[work.Kind]
 	if work.IsOrder && g.hasTooManyOrders(work.Client) {
@@ -242,6 +242,7 @@ func (g *Gate) hasBackendBalance() bool { return g.backend.balance > 0 && g.ceil
 func (g *Gate) spend(kind Kind, cost time.Duration) {
 	g.admittedCounts[kind]++
 	g.cpu.balance -= cost
+	g.commonShare.recentCost += float64(cost)
 	if kind == Handshake {
 		g.pacer.spend()
 	}
@@ -286,7 +287,11 @@ func (g *Gate) getCapacity(work *Work, now time.Time) int64 {
 func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.cpu.renew(delay)
+	target := g.commonShare.selectTargetDelay(tickInterval + delay)
+	if g.pacer.isActive && target == targetDelay {
+		target = pacedTargetDelay
+	}
+	g.cpu.renew(delay, target)
 	g.backend.renew()
 	g.ceiling.renew(now)
 	g.pacer.renew(g.getPacedWait(now), g.cpu.meanDelay, now)
@@ -348,6 +353,9 @@ func (g *Gate) admitItem(kind Kind, now time.Time) {
 	}
 	g.lastTurns[kind], g.lastCosts[kind] = g.virtualTime, item.Cost
 	g.spend(kind, item.cpuTime)
+	if item.Client.Network == commonNetwork {
+		g.commonShare.recentCommonCost += float64(item.cpuTime)
+	}
 	if item.reward != nil {
 		*item.reward -= item.cpuTime
 	}

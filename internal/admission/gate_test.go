@@ -355,3 +355,11 @@ func TestRunAdmitsWaitersAndRefusesThemAtItsEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestNetworksWithoutOrdersCauseLittleWaitForTheCPU(t *testing.T) {
+	orders := newOrderSource(ordersPerSecond/2, 100, 10_000, 1)
+	result := simulate(orders, newGreedySource(1, Request, 150*time.Microsecond), newGreedySource(2, Input, 200*time.Microsecond))
+	if delay := result.gate.cpu.meanDelay; delay > targetDelay/2 || orders.refusedCount > 0 {
+		t.Errorf("the mean wait for the CPU is %v and %d orders were refused, expected at most %v and none", delay, orders.refusedCount, targetDelay/2)
+	}
+}

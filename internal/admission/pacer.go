@@ -8,10 +8,10 @@ import (
 const (
 	// Pacing starts once a handshake has waited for pacingWait, at the mean rate of about the last pacingMeanTime. It ends when none waits.
 	pacingWait, pacingMeanTime = 2 * time.Second, 2 * time.Second
-	// In a second the rate grows by up to pacingGain while the mean wait for the CPU is below pacedDelay, and falls by up to twice that
-	// above it. At targetDelay the CPU budget would still interrupt the handshakes.
-	pacingGain, pacedDelay = 0.1, targetDelay / 2
-	otherBacklogWait       = 500 * time.Millisecond
+	// In a second the rate grows by up to pacingGain while the mean wait for the CPU is below targetDelay, and falls by up to twice
+	// that above it. Meanwhile the CPU budget aims at pacedTargetDelay, so that it seldom interrupts the handshakes.
+	pacingGain, pacedTargetDelay = 0.1, 2 * targetDelay
+	otherBacklogWait             = 500 * time.Millisecond
 	// minPacedRate is in handshakes a second.
 	minPacedRate = 100
 )
@@ -49,7 +49,7 @@ func (g *Gate) getPacedWait(now time.Time) time.Duration {
 // renew starts a tick. longestWait is from Gate.getPacedWait.
 func (p *handshakePacer) renew(longestWait, meanDelay time.Duration, now time.Time) {
 	elapsed := min(now.Sub(p.lastTick), time.Hour).Seconds()
-	switch headroom := max(1-float64(meanDelay)/float64(pacedDelay), -2); {
+	switch headroom := max(1-float64(meanDelay)/float64(targetDelay), -2); {
 	case !p.isActive:
 		p.rate = (p.rate*pacingMeanTime.Seconds() + p.admittedCount) / (pacingMeanTime.Seconds() + elapsed)
 	case headroom < 0 || p.balance <= 0: // A rate that limits nothing must not grow.

@@ -63,7 +63,11 @@ func (g *Generator) runOrder(ctx context.Context, order *plannedOrder) {
 // performOrder obtains a certificate within the order timeout, and passes the result to the history and to count. The
 // requests that a client sends once it has its certificate follow.
 func (g *Generator) performOrder(ctx context.Context, order *plannedOrder, retry bool, count func(error)) error {
-	orderCtx, cancel := context.WithDeadline(ctx, order.scheduled.Add(g.config.OrderTimeout))
+	timeout := g.config.OrderTimeout
+	if order.site.defect == defectHang {
+		timeout += hangVerdictTime
+	}
+	orderCtx, cancel := context.WithDeadline(ctx, order.scheduled.Add(timeout))
 	defer cancel()
 	s := g.subscribers.acquireSubscriberAvoiding(order.clientType, retry, order.lastFrontend)
 	defer g.subscribers.releaseSubscriber(s)

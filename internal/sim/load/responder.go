@@ -33,6 +33,8 @@ const (
 	maxResponseDelay = 1500 * time.Millisecond
 	// hangDuration is when a hanging site closes the connection. It exceeds a validator's timeout.
 	hangDuration = 30 * time.Second
+	// hangVerdictTime is how long the server may retry such a site. Its order has that much more time.
+	hangVerdictTime = 20 * time.Second
 )
 
 func drawDelay(median time.Duration) time.Duration {
