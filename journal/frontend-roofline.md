@@ -56,6 +56,9 @@ microbenchmark is cache and TLB misses. The changes that gained most are therefo
 | With it: one pass over an HTTP/1.1 head, HTTP/2 output in pooled buffers with literal fields, responses without reflection | EPYC | 0.897 | 0.886 | HTTP/2 headers as large as in HTTP/1.1 |
 | Ticks of 5, 10 and 20 ms, against 2.5, 2.5 and 10 | EPYC | 0.991, **0.960**, 0.991 | 0.995, 0.991 | p50 of the storm +10 to +40 ms |
 | 5 and 4 threads instead of 6, at a usage of 3.6 cores | EPYC | 0.971, 0.932 | | no change of p50 |
+| One thread instead of two, at 0.45 cores | Xeon | 0.916, 0.917, 0.923 | 0.91, 0.91, 0.89 in alternating runs | p50 of pooled orders +15 to +35 ms, p99 +60 ms; one p99 of 1.2 s on a busy machine |
+| The same at 0.7 cores | Xeon | | 0.98 | p50 +95 ms: not kept |
+| Ticks of 20 instead of 10 ms, on one thread | Xeon | 0.98, 0.95, 0.96 | | not kept |
 | `GOGC=300` | EPYC | 0.964 | | 892 instead of 462 MiB |
 | Code and constants on huge pages | Xeon | 0.951, 0.971, 0.983 | | about 25 MiB of the page cache |
 | 16 instead of 64 sockets for each reading goroutine | EPYC | 1.016 | | not kept |
@@ -64,7 +67,7 @@ microbenchmark is cache and TLB misses. The changes that gained most are therefo
 - **The port.** The loop of [frontend-loop.md](frontend-loop.md) now subscribes a socket only when it first has to wait, and sets `TCP_NODELAY` once on the listener. Each direction has its own
   waiters, because in the earlier form each write's deadline could resume an HTTP/2 connection's reader.
 - **Ticks** are 10 ms, halfway between two frames to the shards. A request that makes a call would wait for the next frame anyway.
-- **Threads.** A frontend has no spare thread from 0.75 cores on, and aims at threads that are 75% busy. The 89% of the run with four leave nothing for a collection.
+- **Threads.** A frontend has no spare thread, and aims at threads that are 75% busy, or 55% for a single one. The 89% of the run with four leave nothing for a collection.
 - **The collector** gets 256 instead of 64 MiB of headroom. A factor, as with `GOGC`, would also multiply what an overload holds. Most of a collection is probably the stacks of held
   requests, since its share was 2% at 300/s and 5% at 2,000/s.
 - **Huge pages for the code** gained nothing in [frontend-speed.md](frontend-speed.md#second-pass), for a reason that I do not know. `MADV_COLLAPSE` maps the file's own pages, so all nodes share them.

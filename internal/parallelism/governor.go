@@ -27,6 +27,8 @@ const (
 	window            = time.Second
 	targetUtilization = 0.75
 	maxUtilization    = 0.88
+	// Above maxSingleThreadUsage, a Frontend on one thread would save little and queue much.
+	maxSingleThreadUsage = 0.55
 	// An order queues about a dozen times, so a mean above maxMeanDelay raises the limit too.
 	maxMeanDelay = 15 * time.Millisecond
 
@@ -44,8 +46,8 @@ const (
 	// Pipeline has serial stages beside parallel bursts. A stage that waits for a thread lowers the
 	// throughput while the threads are still partly idle (journal/mirror-uploads.md).
 	Pipeline
-	// Frontend is Requests without compactions. Its collections fit into the idle quarter of two or more threads, so it
-	// needs no spare one, which would cost it 3 to 4% (journal/frontend-roofline.md).
+	// Frontend is Requests without compactions. Its collections fit into the idle quarter of its threads, so it needs no
+	// spare one, which would cost it 3 to 10% (journal/frontend-roofline.md).
 	Frontend
 )
 
@@ -71,7 +73,7 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	g.smoothedUsage += (cpuTime.Seconds() - g.smoothedUsage*elapsed.Seconds()) / max(smoothingTime, elapsed).Seconds()
 	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
 	spareCount := 0
-	if usage > idleUsage && (g.workload != Frontend || usage <= targetUtilization) {
+	if g.workload != Frontend && usage > idleUsage || usage > maxSingleThreadUsage && usage <= targetUtilization {
 		spareCount = 1 // A collection or compaction that starts takes this thread, not one that serves requests.
 	}
 	needed := int(math.Ceil(usage/targetUtilization)) + spareCount

@@ -29,10 +29,11 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 	})
 }
 
-func TestBusyFrontendHasNoSpareThread(t *testing.T) {
+func TestFrontendHasNoSpareThread(t *testing.T) {
 	checkLimits(t, Frontend, []loadStep{
 		{"idle", window, 0, 0, 1},
-		{"light load", window, 0.3, 0, 2},
+		{"light load", window, 0.5, 0, 1},
+		{"moderate load", window, 0.6, 0, 2},
 		{"one busy thread", window, 1, 0, 2},
 		{"busy without queueing", window, 1.9, 0, 3},
 		{"queueing", 3 * sampleInterval, 3, time.Second, 32},
