@@ -15,8 +15,9 @@ The figures are computed from the sizes, for 70 orders/s.
 | **Also a longer interval at a low load: 460 ms** | 1.9 | Chosen. An order waits up to 160 ms longer than under the two former timers. |
 | An interval of 850 ms | 1.0 | Another 0.4 s for each order, to save 9 GB on a node. Not chosen; `maxIntervalFactor` sets it. |
 
-A long interval would make a client that orders certificates one after another slow. So unused rounds accumulate, up to 120, and each gives one entry a round of 50 ms. That costs no more bytes per day.
-At first each paid for a whole round, so a storm began with 20 s of needlessly short rounds.
+A long interval would make a client that orders certificates one after another slow. So 4 entries a second, with a burst of 120, get rounds of 50 ms. The worst day below 800 orders/s then has 3.4 GB, at exactly 4 orders/s.
+I got this wrong twice. At first the credit paid for whole rounds, so a storm began with 20 s of needlessly short ones. Then it accrued at 2 a second, and an independent test (model-labelled) that issues
+1,024 certificates in sequence took 490 s, twice as long as before.
 
 ## When one subtree is wrong
 If the interval contains a multiple of a high power of two, the single subtree reaches back that far, in the worst case to index 0. A mirror that joined a pruned log rejects a subtree that starts before its

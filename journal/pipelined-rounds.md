@@ -26,7 +26,7 @@ A round then costs 3 Raft entries with any number of shards; before, 8 shards co
 
 - **A bug that only real processes showed.** The first rule for the interval was a token bucket that repaid its debt in the next slot. But the entries of an interval arrive just after the next slot has
   begun, so it divided them by the wrong duration, and at 800/s slots alternated between 50 and 500 ms. The p99 was 0.90 s, against 0.64 s before. My unit test had attributed the entries without that lag.
-  The interval now comes from a moving average, without feedback.
+  The interval now comes from the rate of entries, without feedback. As a plain moving average that rate started too low: the log alone, offered 4,000/s from idle, had a median of 0.07 s but a p99 of 0.36 s. It now rises at once.
 - Raft's linger of 2 ms for each command of the last entry delayed the seal behind 8 runs by 10 ms. The sequencer's is now at most 2 ms.
 
 ## Standby mirrors
@@ -51,7 +51,29 @@ Medians in ms, from timestamps in the leader, with 19 processes on 3 cores of a 
 
 I had planned to store the seal record before the seal's commit, which would replace the read. The read takes 0.6 ms, and a record of an uncommitted seal would complicate the history check, so I dropped that.
 
+## Results
+On an idle 32-core AMD EPYC, alternating with the commit before. The later commit also maps its code with huge pages and scrubs the archive more slowly, which lowers its CPU time by a few percent.
+Each cluster had 16 cores. The earlier one shared the machine with a second cluster, and its third run waited 140 s for its virtual CPUs, so the comparison favors the later one.
+
+| | Before | After |
+|---|---|---|
+| Pooled at 5,000/s: p50, s | 0.56, 0.53, 1.59 | 0.34, 0.37, 0.35 |
+| p99, s | 0.81, 0.70, 2.62 | 0.44, 0.47, 0.44 |
+| Sequencer, mirrors and archive, us per certificate | 164, 119, 159 | 150, 134, 145 |
+| Readers, us | 28, 20, 29 | 34, 37, 37 |
+| With mirrors 80 ms away, through the proxies of `mtca-sim chaos`: p50, s | 0.76, 0.72, 3.17 | 0.60, 0.61, 0.59 |
+| p99, s | 1.73, 0.97, orders dropped | 1.11, 0.86, 1.03 |
+| 3 million entries offered in 1 s: entries/s | 455,000, 447,000, 396,000 | 434,000, 409,000, 430,000 |
+
+So 3.6 times as many rounds cost about the same, and **both targets for the p99 are missed**. The log now adds 0.07 s to the median order. The other 0.28 s are calls that follow each other, each aligned with
+the frontends' [batch period](batch-period.md) of 20 ms. At 1,200 orders/s the mean request took 51 ms for newOrder, 17 for the authorization, 88 for the challenge, 13 for the download, and about 78 for the part of finalize
+outside the log. No interval of rounds can reach 0.3 s with that period.
+
+## Not kept
+A mirror's signatures are a third of its CPU time. CIRCL signs in 0.32 ms instead of 0.58, which is 5 us per certificate at 4,000/s. That does not justify a second implementation for a private key.
+
 ## What the simulation found
-No violation by the new rounds. One of 80 rollback seeds with an archive halted: an override during a round, beside a reader that had been down during a move to the next log. The rule for
+No violation by the new rounds in 3,400 seeds of all kinds. But new schedules reached three older cases. One of 900 archive seeds gave an order two leaves, because a shard that was rolled back
+with its archive finalized orders before its history was checked. One rollback seed restored a backup without the record of some abandoned entries, which its stand-in for a reader took for a falling size. One of 80 rollback seeds with an archive halted: an override during a round, beside a reader that had been down during a move to the next log. The rule for
 [an empty reader](restore-without-halt-changed-a-landmark.md) had counted any reader without the current log. It now needs a reader without any log, as the manual says. A reader on a disk from
 before the move is thereby no longer noticed, like one on any other old disk.

@@ -42,3 +42,19 @@ What remains is the election (0.85 s), the last seal's round on new connections 
 - *HTTP/1.1 pipelining* needs no delay, but `net/http` does not offer it.
 - *Overlapping rounds.* With the third mirror 80 ms away a round now ends within the interval of 250 ms.
 - *Warm connections on followers* would save the handshake, but only traffic opens the congestion window.
+
+## The gap in deliveries, by kind of fault
+The limit is 3 s. `mtca-sim chaos` with one shard at 500 orders/s, on 3 cores of a busy machine, after [rounds were pipelined](pipelined-rounds.md), in one run:
+
+| The sequencer's leader is | Gap, s |
+|---|---|
+| Killed | 1.04 |
+| Partitioned | 1.30 |
+| Paused | 1.38 |
+| Unable to send | 1.49 |
+| Unable to receive | 2.64 |
+
+The first four are the election timeout of 0.8 to 1.1 s, or the 1.2 s after which a caller gives up a silent peer. In the last case the leader went on sending heartbeats for 1.45 s, until Raft's own check of its quorum, which takes 8 to 16
+ticks. Its rejections at that moment restarted the callers' 1.2 s, and the followers' election timeout began only then. A leader now steps down after 11 ticks at most, and its pre-vote shortens the followers' timeout.
+
+Callers could stop sooner if a reply to an old call did not count as a sign of life. But a probe's answer is an empty frame that merges with replies, so they cannot tell; that needs a change of the protocol, for about 0.6 s in this one case.

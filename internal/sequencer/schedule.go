@@ -9,27 +9,33 @@ const (
 	entriesPerRound = 400
 	// maxEntryCredit is the number of entries that get the shortest slots after an idle period.
 	maxEntryCredit = 120
+	// creditPerSlot is the credit that accrues in one longest slot. It is the rate of a client that awaits each certificate.
+	creditPerSlot = 2
 	// toleranceDivisor divides Limits.RoundInterval into the time by which a run may miss its slot, in either direction.
 	toleranceDivisor = 3
 )
 
 // roundBudget chooses the length of each slot. A round has a fixed cost, in CPU time and in its batch record, so a
-// sustained load gets one round for each longest slot, and one more for every entriesPerRound entries. While entries are
-// rarer than the longest slots, the unused rounds accumulate as credit, and each lets one entry have the shortest slot. So
-// occasional orders are certified at once, a low sustained load gets long rounds, and a storm gets short ones.
+// sustained load gets one round for each longest slot, and one more for every entriesPerRound entries. Credit accrues
+// with time, and every entry uses one unit. While some remains, slots are the shortest. So occasional orders are certified at
+// once, a low sustained load gets long rounds, and a storm gets short ones.
 type roundBudget struct {
 	minInterval time.Duration
 	credit      float64 // in entries, up to maxEntryCredit
-	entryRate   float64 // per second; a moving average over about one longest slot
+	entryRate   float64 // per second; it rises at once, and falls over about one longest slot
 	slotTime    time.Duration
-	entryCount  uint64 // since slotTime
+	// priorSeconds is the length of the slot that ended at slotTime. The runs that arrive at slotTime have its entries.
+	priorSeconds float64
+	entryCount   uint64 // since slotTime
 }
 
 // startSlot returns the length of a slot that starts at now.
 func (b *roundBudget) startSlot(now time.Duration) time.Duration {
 	maxSeconds, elapsedSeconds := (maxIntervalFactor * b.minInterval).Seconds(), (now - b.slotTime).Seconds()
-	b.entryRate = (b.entryRate*maxSeconds + float64(b.entryCount)) / (maxSeconds + elapsedSeconds)
-	b.credit = max(min(b.credit+elapsedSeconds/maxSeconds, maxEntryCredit)-float64(b.entryCount), 0)
+	averageRate := (b.entryRate*maxSeconds + float64(b.entryCount)) / (maxSeconds + elapsedSeconds)
+	b.entryRate = max(averageRate, float64(b.entryCount)/max(elapsedSeconds, b.priorSeconds, b.minInterval.Seconds()))
+	b.priorSeconds = elapsedSeconds
+	b.credit = max(min(b.credit+creditPerSlot*elapsedSeconds/maxSeconds, maxEntryCredit)-float64(b.entryCount), 0)
 	b.slotTime, b.entryCount = now, 0
 	if b.credit >= 1 {
 		return b.minInterval

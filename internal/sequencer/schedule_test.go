@@ -19,7 +19,7 @@ func runRounds(budget *roundBudget, now *time.Duration, rate float64, duration t
 func TestRoundRateFollowsTheLoad(t *testing.T) {
 	budget, now := roundBudget{minInterval: 50 * time.Millisecond}, time.Duration(0)
 	for _, test := range []struct{ rate, expectedRoundRate float64 }{
-		{70, 2 + 70.0/entriesPerRound}, {4000, 2 + 4000.0/entriesPerRound}, {5, 2}, {50_000, 20},
+		{70, 2 + 70.0/entriesPerRound}, {4000, 2 + 4000.0/entriesPerRound}, {10, 2}, {50_000, 20},
 	} {
 		runRounds(&budget, &now, test.rate, 10*time.Second) // The moving average settles.
 		if roundRate := float64(runRounds(&budget, &now, test.rate, 100*time.Second)) / 100; roundRate < 0.98*test.expectedRoundRate || roundRate > 1.02*test.expectedRoundRate {
@@ -34,8 +34,9 @@ func TestIdlePeriodPermitsABoundedBurstOfRounds(t *testing.T) {
 	if roundCount := runRounds(&budget, &now, 20, 5*time.Second); roundCount != 100 {
 		t.Errorf("the first 5s have %d rounds, expected 100", roundCount)
 	}
-	if roundCount := runRounds(&budget, &now, 20, 95*time.Second); roundCount > maxEntryCredit-100+210 {
-		t.Errorf("the next 95s have %d rounds, expected at most %d", roundCount, maxEntryCredit-100+210)
+	// The credit lasts for 150 entries, because it accrues meanwhile. Then there are 2.05 rounds a second.
+	if roundCount := runRounds(&budget, &now, 20, 95*time.Second); roundCount > 245 {
+		t.Errorf("the next 95s have %d rounds, expected at most 245", roundCount)
 	}
 }
 
@@ -57,5 +58,30 @@ func TestStormGetsNoBurstOfRounds(t *testing.T) {
 	budget.startSlot(now)
 	if roundCount := runRounds(&budget, &now, 10*entriesPerRound, 10*time.Second); roundCount > 125 {
 		t.Errorf("the first 10s have %d rounds, expected at most 125", roundCount)
+	}
+}
+
+func TestSuddenStormGetsShortSlotsAtOnce(t *testing.T) {
+	budget, now := roundBudget{minInterval: 50 * time.Millisecond}, time.Duration(0)
+	runRounds(&budget, &now, 70, 10*time.Second)
+	if roundCount := runRounds(&budget, &now, 50_000, time.Second); roundCount < 11 {
+		t.Errorf("the first second has %d rounds, expected one long slot and 10 short ones", roundCount)
+	}
+	runRounds(&budget, &now, 0, time.Minute)
+	runRounds(&budget, &now, 10, time.Second)
+	if roundCount := runRounds(&budget, &now, 10*entriesPerRound, time.Second); roundCount < 12 {
+		t.Errorf("the first second after an idle minute has %d rounds, expected 12", roundCount)
+	}
+}
+
+// A longer slot would add no entry of such a client, and only slow it down.
+func TestClientThatAwaitsEachCertificateGetsFourRoundsPerSecond(t *testing.T) {
+	budget, roundCount := roundBudget{minInterval: 50 * time.Millisecond}, 0
+	for now := time.Duration(0); now < 100*time.Second; roundCount++ {
+		now += budget.startSlot(now)
+		budget.entryCount = 1
+	}
+	if roundCount < 390 || roundCount > 405 {
+		t.Errorf("100s have %d rounds, expected 400", roundCount)
 	}
 }
