@@ -3,9 +3,6 @@ package e2e
 import (
 	"context"
 	"crypto/sha256"
-	"crypto/x509"
-	"encoding/json/v2"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"log/slog"
@@ -80,23 +77,12 @@ func startSharedMirror(t *testing.T, caCount int) *sharedMirror {
 
 // writeList lists all CAs, one bad entry, and the mirror itself in mirrorState.
 func (m *sharedMirror) writeList(timestamp time.Time, mirrorState string) {
-	var keys []byte
-	describe := func(verifier *mtc.Verifier, url, state string) map[string]any {
-		der := testutil.Must(x509.MarshalPKIXPublicKey(verifier.PublicKey()))
-		keys = append(keys, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der})...)
-		return map[string]any{
-			"base_id": verifier.ID().String(), "base_url": url, "realm": "PUBLICLY_TRUSTED", "key_sha256": fmt.Sprintf("%x", sha256.Sum256(der)),
-			"state_history": []any{map[string]any{"state": state}, map[string]any{"state": "CANDIDATE"}},
-		}
-	}
-	issuers := []any{map[string]any{"base_id": "32473.99", "realm": "PUBLICLY_TRUSTED", "base_url": "ftp://ca.test"}}
+	issuers := []listEntry{{id: "32473.99", url: "ftp://ca.test", state: "USABLE", key: m.settings.Mirror.PublicKey}}
 	for _, ca := range m.cas {
-		issuers = append(issuers, describe(ca.Signer.Verifier(), ca.reader.URL, "USABLE"))
+		issuers = append(issuers, listEntry{id: ca.Signer.ID().String(), url: ca.reader.URL, state: "USABLE", key: testutil.Must(config.NewPublicKey(ca.Signer.Verifier().PublicKey()))})
 	}
-	mirrors := []any{describe(m.getVerifier(), m.url, mirrorState)}
-	directory := filepath.Dir(m.path)
-	writeText(m.t, directory+"/cosigners.json", string(testutil.Must(json.Marshal(map[string]any{"timestamp": timestamp, "issuers": issuers, "mirrors": mirrors}))))
-	writeText(m.t, directory+"/cosigners.pem", string(keys))
+	own, directory := listEntry{id: m.settings.Mirror.ID.String(), url: m.url, state: mirrorState, key: m.settings.Mirror.PublicKey}, filepath.Dir(m.path)
+	writeCosignerList(m.t, config.Cosigners{File: directory + "/cosigners.json", KeysFile: directory + "/cosigners.pem"}, timestamp, issuers, []listEntry{own})
 }
 
 func (m *sharedMirror) getVerifier() *mtc.Verifier {

@@ -19,9 +19,10 @@ import (
 
 // Cosigners names a local copy of Chrome's list of CAs and mirrors.
 type Cosigners struct {
-	File     string `toml:"file" comment:"A copy of Chrome's cosigners.json."`
-	KeysFile string `toml:"keys_file" comment:"The matching copy of cosigners.pem."`
-	Realm    string `toml:"realm,omitempty" comment:"The entries to use: PUBLICLY_TRUSTED (if empty), or UNTRUSTED_VALIDATION_ONLY for Chrome's test root store."`
+	File                string   `toml:"file" comment:"A copy of Chrome's cosigners.json."`
+	KeysFile            string   `toml:"keys_file" comment:"The matching copy of cosigners.pem."`
+	Realm               string   `toml:"realm,omitempty" comment:"The entries to use: PUBLICLY_TRUSTED (if empty), or UNTRUSTED_VALIDATION_ONLY for Chrome's test root store."`
+	AffiliatedOperators []string `toml:"affiliated_operators,omitempty" comment:"On a sequencer replica, the operators in the list that are not independent of the CA's own."`
 }
 
 const (
@@ -37,8 +38,9 @@ func (c *Cosigners) check(problems *checker) {
 // CosignerState is the current state of an entry of the list (Chrome's policy, Section 3.3).
 type CosignerState string
 
-// The states in which a cosigner signs nothing.
+// The states that change what a node does. A frozen or removed cosigner signs nothing.
 const (
+	CosignerUsable  CosignerState = "USABLE"
 	CosignerFrozen  CosignerState = "FROZEN"
 	CosignerRemoved CosignerState = "REMOVED"
 )
@@ -53,10 +55,14 @@ type CosignerList struct {
 
 // ListedCosigner is a CA or a mirror that is not removed.
 type ListedCosigner struct {
-	Verifier *mtc.Verifier
-	State    CosignerState
+	Verifier  *mtc.Verifier
+	PublicKey PublicKey
+	State     CosignerState
 	// URL is the prefix of a CA's logs, or the monitoring prefix of a mirror.
 	URL string
+	// SubmissionURL is where a mirror accepts uploads.
+	SubmissionURL string
+	Operator      string
 	// MinLogNumber and SafeToPruneBefore are those of a CA, or 0.
 	MinLogNumber      uint16
 	SafeToPruneBefore mtc.Serial
@@ -79,11 +85,15 @@ func findCosigner(cosigners []ListedCosigner, id mtc.TrustAnchorID) *ListedCosig
 
 // cosignerEntry is an element of "issuers" or "mirrors", without the members that no node needs.
 type cosignerEntry struct {
-	BaseID  string `json:"base_id"`
-	BaseURL string `json:"base_url"`
-	Realm   string `json:"realm"`
-	KeyHash string `json:"key_sha256"`
-	// States has the current one first.
+	BaseID           string `json:"base_id"`
+	BaseURL          string `json:"base_url"`
+	SubmissionPrefix string `json:"submission_prefix"`
+	Realm            string `json:"realm"`
+	KeyHash          string `json:"key_sha256"`
+	// Operators and States have the current one first.
+	Operators []struct {
+		Name string `json:"name"`
+	} `json:"operator_history"`
 	States []struct {
 		State CosignerState `json:"state"`
 	} `json:"state_history"`
@@ -164,6 +174,10 @@ func parseCosignerEntry(encoded jsontext.Value, keys map[string]PublicKey, realm
 		return nil, err
 	}
 	cosigner := &ListedCosigner{URL: strings.TrimRight(entry.BaseURL, "/"), MinLogNumber: entry.MinLogNumber}
+	cosigner.SubmissionURL = cmp.Or(strings.TrimRight(entry.SubmissionPrefix, "/"), cosigner.URL)
+	if len(entry.Operators) > 0 {
+		cosigner.Operator = entry.Operators[0].Name
+	}
 	if len(entry.States) > 0 {
 		cosigner.State = entry.States[0].State
 	}
@@ -177,6 +191,9 @@ func parseCosignerEntry(encoded jsontext.Value, keys map[string]PublicKey, realm
 	var problems checker
 	key := keys[strings.ToLower(entry.KeyHash)]
 	problems.requireURL("base_url", cosigner.URL, "http", "https")
+	if entry.SubmissionPrefix != "" {
+		problems.requireURL("submission_prefix", cosigner.SubmissionURL, "http", "https")
+	}
 	problems.require(key != "", "key_sha256", entry.KeyHash, "the hash of a key in cosigners.keys_file")
 	if entry.SafeToPruneBefore != nil {
 		serial, err := mtc.ParseDecimal(strings.Trim(string(entry.SafeToPruneBefore), `"`))
@@ -184,6 +201,7 @@ func parseCosignerEntry(encoded jsontext.Value, keys map[string]PublicKey, realm
 		cosigner.SafeToPruneBefore = mtc.Serial(serial)
 	}
 	if err = problems.getError(); err == nil {
+		cosigner.PublicKey = key
 		cosigner.Verifier, err = key.NewVerifier(ID{id})
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/verify"
 )
 
 // PolicyPublicationDelay is how long after a change of the mirrors relying parties may require the new ones: by then
@@ -81,6 +82,11 @@ func checkTimeChange(problems *checker, key string, value, previousValue, now ti
 		return
 	}
 	problems.require(value.IsZero() || value.After(now), key, value, "a future time, by which every sequencer replica runs with this file")
+}
+
+// ReceivesUploads reports whether a round may need the mirror.
+func (m Mirror) ReceivesUploads(trust *verify.Trust, now time.Time) bool {
+	return m.IsTrustedBy(trust) || !m.IsPastOverlap(now)
 }
 
 // IsPastOverlap reports whether the mirror was replaced so long before now that it may be stopped.

@@ -24,7 +24,7 @@ type Node struct {
 	Listen        Listen          `toml:"listen"`
 	Files         Files           `toml:"files" comment:"A relative path starts at the directory of this file."`
 	Storage       Storage         `toml:"storage,omitempty"`
-	Cosigners     Cosigners       `toml:"cosigners,omitempty" comment:"A local copy of Chrome's list, which limits pruning, and gives a mirror further CAs."`
+	Cosigners     Cosigners       `toml:"cosigners,omitempty" comment:"A local copy of Chrome's list, which limits pruning, and gives a mirror further CAs and a sequencer replica further mirrors."`
 	Mirror        *MirrorSettings `toml:"mirror,omitempty"`
 
 	// Cluster is the content of Files.Cluster, and Member this node's entry in it. A mirror has no Cluster.
@@ -182,7 +182,7 @@ func (n *Node) check(problems *checker) {
 	if n.Role.StoresLog() {
 		n.Storage.check(problems)
 		n.Cosigners.check(problems)
-	} else if n.Cosigners != (Cosigners{}) {
+	} else if !reflect.DeepEqual(n.Cosigners, Cosigners{}) {
 		problems.add("role = %q: expected no [cosigners] table, because the role stores no log", n.Role)
 	} else if !reflect.DeepEqual(n.Storage, Storage{}) && !reflect.DeepEqual(n.Storage, newStorage()) {
 		problems.add("role = %q: expected no [storage] table, because the role stores no log", n.Role)

@@ -20,6 +20,9 @@ func (n *node) startSequencer() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
+	var listed listedMirrors
+	listed.load(n.config, n.keys.trust)
+	sequencerConfig.GetMirrorList = listed.list.Load
 	var replica *sequencer.Sequencer
 	n.loop.Run(func() { replica, err = sequencer.Start(sequencerConfig) })
 	if err != nil {
@@ -41,7 +44,7 @@ func (n *node) startSequencer() (*role, error) {
 		LogNumber:     sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: n.keys.signer, Loop: n.loop, Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
 	}
 	for index, mirror := range n.config.Cluster.Mirrors {
-		if mirror.IsTrustedBy(n.keys.trust) || !mirror.IsPastOverlap(time.Now()) {
+		if mirror.ReceivesUploads(n.keys.trust, time.Now()) {
 			operations.Mirrors = append(operations.Mirrors, sequenceradmin.Mirror{
 				Name: fmt.Sprint("mirror-", index+1), ID: mirror.ID.String(), URL: mirror.GetMonitoringURL(), Transport: sequencerConfig.Mirrors[index].Transport,
 			})
@@ -50,13 +53,19 @@ func (n *node) startSequencer() (*role, error) {
 	operations.Register(n.admin)
 	n.registerRecovery(replica.Replica(), operations)
 	mirrorMonitor := replica.StartMirrorMonitor()
-	return n.newReplicaRole(replica.Replica(), func() nodeapi.RoleStatus {
+	started := n.newReplicaRole(replica.Replica(), func() nodeapi.RoleStatus {
 		status := replica.Status()
 		outage, warnings := mirrorMonitor.AssessMirrors(&status)
 		return nodeapi.RoleStatus{
-			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: outage, Warnings: warnings,
+			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: outage,
+			Warnings: append(warnings, *listed.warnings.Load()...),
 		}
-	}, replica.Close), nil
+	}, replica.Close)
+	started.reload = func(settings *config.Node) error {
+		listed.load(settings, n.keys.trust)
+		return nil
+	}
+	return started, nil
 }
 
 func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {

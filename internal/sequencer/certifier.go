@@ -120,7 +120,7 @@ func (c *certifier) canOverlap() bool {
 		return false
 	}
 	isStalled := c.getOpenDuration() > c.config.Limits.MaxRoundDuration
-	return isStalled || len(c.listOpenRounds()) < maxOpenRounds && c.config.hasQuorum(c.getLastRound().listStoringMirrors(), c.loop.Now())
+	return isStalled || len(c.listOpenRounds()) < maxOpenRounds && c.config.canCertify(c.getLastRound().listStoringMirrors(), c.loop.Now())
 }
 
 // signLastSeal signs the last seal and gives it to the mirrors. The seal comes from the applied state, so it is
@@ -221,7 +221,7 @@ func (c *certifier) commitRecord(complete *round, selected []bool, done func(err
 func (c *certifier) checkProgress() error {
 	duration := c.getOpenDuration()
 	isHealthy := func(uploader *mirrorclient.Uploader) bool { return uploader.Status().Error == "" }
-	if duration > c.config.Limits.MaxRoundDuration || duration > quorumLossDelay && !c.config.hasQuorum(c.uploaders.selectMirrors(isHealthy), c.loop.Now()) {
+	if duration > c.config.Limits.MaxRoundDuration || duration > quorumLossDelay && !c.config.canCertify(c.uploaders.selectMirrors(isHealthy), c.loop.Now()) {
 		return fmt.Errorf("%w: fewer than %d mirrors have cosigned size %d within %v",
 			rpc.ErrOverloaded, c.config.MirrorQuorum, c.listOpenRounds()[0].checkpoint.Size, duration.Round(time.Second))
 	}
@@ -231,5 +231,5 @@ func (c *certifier) checkProgress() error {
 // isBlockedByMirrorErrors reports whether an open round is missing a quorum because requests to mirrors fail.
 func (c *certifier) isBlockedByMirrorErrors() bool {
 	isWorking := func(uploader *mirrorclient.Uploader) bool { return !uploader.IsFailing() }
-	return len(c.listOpenRounds()) > 0 && !c.config.hasQuorum(c.uploaders.selectMirrors(isWorking), c.loop.Now())
+	return len(c.listOpenRounds()) > 0 && !c.config.canCertify(c.uploaders.selectMirrors(isWorking), c.loop.Now())
 }

@@ -31,6 +31,8 @@ type Config struct {
 
 	Mirrors      []Mirror
 	MirrorQuorum int
+	// GetMirrorList, if not nil, returns the current list or nil. It is called on any goroutine.
+	GetMirrorList func() *MirrorList
 	// ListReaders returns the readers, which a new leader asks for evidence of a rollback.
 	ListReaders func() []rpc.Caller
 	// LogNumber is the latest log that the operator knows to have been opened. It survives a rollback.

@@ -46,6 +46,7 @@ type leader struct {
 	landmarks   *landmarkAllocator
 	closedLogs  *closedLogPublisher
 	supplements *checkpointSupplements
+	further     *furtherUploads
 	crls        *revocation.CRLPublisher
 	lists       *revocation.ListPublisher
 	keyScanner  *revocation.KeyScanner
@@ -72,6 +73,7 @@ func newLeader(s *Sequencer) *leader {
 	l.landmarks = &landmarkAllocator{leadership: shared}
 	l.closedLogs = &closedLogPublisher{leadership: shared, recorder: l.recorder, deadlines: l.deadlines, lastRounds: make(map[uint16]*round)}
 	l.supplements = &checkpointSupplements{leadership: shared, heads: make(map[uint16]sequencerapi.LogHead)}
+	l.further = &furtherUploads{leadership: shared}
 	revocationConfig := &revocation.Config{
 		Runner: shared.Runner, State: s.state, GetDatabase: s.replica.State, Propose: s.propose, Advance: l.advance,
 		Certificate: s.certificate, Key: s.config.Key, Signer: s.signer, PartBytes: s.config.Limits.DocumentPartBytes,
@@ -92,6 +94,7 @@ func (l *leader) stop() {
 	l.ended = true
 	l.certifier.scheduler.stop()
 	l.stopUploaders(func(int) bool { return true })
+	l.further.stop()
 }
 
 // stopUploaders ends the uploads of all logs to the mirrors for whose index shouldStop is true.
@@ -166,6 +169,7 @@ func (l *leader) advanceIssuance(isDraining bool) {
 	l.closedLogs.advanceAbandonedEntries()
 	l.advanceDeferredEvents()
 	l.supplements.advance(l.getLastRound)
+	l.further.advance(l.getLastRound)
 	l.landmarks.advance(isDraining && l.state.GetPublishedSize() == l.state.GetCurrentLog().Size)
 	l.keyScanner.ScanIfDue()
 }

@@ -133,8 +133,13 @@ func (m *MirrorMonitor) AssessMirrors(status *Status) (outage string, warnings [
 			warnings = append(warnings, fmt.Sprintf("mirror %v fails: %s", mirror.ID, cmp.Or(mirror.Error, "it claims a checkpoint beyond the log")))
 		}
 	}
-	if len(failingIDs) > 0 && !config.hasQuorum(usable, m.sequencer.loop.Now()) {
+	if len(failingIDs) > 0 && !config.canCertify(usable, m.sequencer.loop.Now()) {
 		outage = fmt.Sprintf("fewer than %d mirrors that satisfy the cosigner policy are available; %v fail", config.MirrorQuorum, failingIDs)
+	}
+	for _, mirror := range status.FurtherMirrors {
+		if mirror.Error != "" {
+			warnings = append(warnings, fmt.Sprintf("mirror %v of cosigners.file fails: %s", mirror.ID, mirror.Error))
+		}
 	}
 	return outage, warnings
 }

@@ -54,17 +54,35 @@ func (c *Config) hasQuorum(selected []bool, now time.Time) bool {
 		!slices.ContainsFunc(c.Mirrors, func(mirror Mirror) bool { return !satisfiesPolicy(mirror.From) || !satisfiesPolicy(mirror.Until) })
 }
 
-// selectQuorum returns a minimal subset of available that has a quorum, because each cosignature
+func (c *Config) getMirrorList() *MirrorList {
+	if c.GetMirrorList == nil {
+		return nil
+	}
+	return c.GetMirrorList()
+}
+
+// canCertify reports whether the selected mirrors have a quorum, and include one that the MirrorList requires.
+func (c *Config) canCertify(selected []bool, now time.Time) bool {
+	var isRequired, hasRequired bool
+	if list := c.getMirrorList(); list != nil {
+		for _, i := range list.Required {
+			isRequired, hasRequired = isRequired || !c.Mirrors[i].isRetired(now), hasRequired || selected[i]
+		}
+	}
+	return (hasRequired || !isRequired) && c.hasQuorum(selected, now)
+}
+
+// selectQuorum returns a minimal subset of available that can certify, because each cosignature
 // adds 2,420 bytes to a certificate, or nil if there is none.
 func (c *Config) selectQuorum(available []bool, now time.Time) []bool {
-	if !c.hasQuorum(available, now) {
+	if !c.canCertify(available, now) {
 		return nil
 	}
 	selected := slices.Clone(available)
 	for i := range selected {
 		if selected[i] {
 			selected[i] = false
-			selected[i] = !c.hasQuorum(selected, now)
+			selected[i] = !c.canCertify(selected, now)
 		}
 	}
 	return selected

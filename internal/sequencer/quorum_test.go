@@ -43,3 +43,19 @@ func TestQuorumSatisfiesThePublishedPolicy(t *testing.T) {
 		t.Errorf("selected %v, expected %v", selected, expected)
 	}
 }
+
+func TestQuorumIncludesARequiredMirror(t *testing.T) {
+	now := time.Unix(testTime, 0)
+	config := Config{MirrorQuorum: 3, Mirrors: make([]Mirror, 5), GetMirrorList: func() *MirrorList { return &MirrorList{Required: []int{0}} }}
+	all, others := []bool{true, true, true, true, true}, []bool{false, true, true, true, true}
+	if selected, expected := config.selectQuorum(all, now), []bool{true, false, false, true, true}; !slices.Equal(selected, expected) {
+		t.Errorf("selected %v, expected %v", selected, expected)
+	}
+	if selected := config.selectQuorum(others, now); selected != nil || !config.hasQuorum(others, now) {
+		t.Errorf("selected %v without the required mirror, expected none, and a quorum for the rollback check", selected)
+	}
+	config.Mirrors[0] = Mirror{Until: now.Add(-PolicyOverlap), IsUnpublished: true}
+	if config.selectQuorum(others, now) == nil {
+		t.Error("a retired mirror is still required")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -28,6 +29,8 @@ type Status struct {
 	UnscannedKeyCount int `json:"unscanned_key_count"`
 	// Mirrors is empty except on the leader.
 	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
+	// FurtherMirrors is likewise for MirrorList.Further.
+	FurtherMirrors []MirrorStatus `json:"further_mirrors,omitempty"`
 }
 
 // MirrorStatus is a mirror as the leader last saw it.
@@ -36,6 +39,11 @@ type MirrorStatus struct {
 	CosignedSize uint64            `json:"cosigned_size"`
 	Excluded     bool              `json:"excluded"`
 	Error        string            `json:"error,omitempty"`
+}
+
+func newMirrorStatus(verifier *mtc.Verifier, uploader *mirrorclient.Uploader) MirrorStatus {
+	status := uploader.Status()
+	return MirrorStatus{verifier.ID(), status.CosignedSize, status.Excluded, status.Error}
 }
 
 // Status may be called from any goroutine.
@@ -72,10 +80,10 @@ func (s *Sequencer) updateStatus() {
 		}
 		for i, uploader := range l.certifier.uploaders {
 			if uploader != nil {
-				mirror := uploader.Status()
-				status.Mirrors = append(status.Mirrors, MirrorStatus{s.config.Mirrors[i].Verifier.ID(), mirror.CosignedSize, mirror.Excluded, mirror.Error})
+				status.Mirrors = append(status.Mirrors, newMirrorStatus(s.config.Mirrors[i].Verifier, uploader))
 			}
 		}
+		status.FurtherMirrors = l.further.listStatuses()
 	}
 	if status.Reason == "" && !s.isHistoryChecked() {
 		status.Reason = "waiting for the leader to rule out a rollback"
@@ -102,6 +110,13 @@ func newMetrics(s *Sequencer) *metrics {
 	addGauge("halted", "1 after a rollback was detected.", nil, func(status *Status) uint64 { return countTrue(status.Halted) })
 	addGauge("unscanned_keys", "Blocked keys whose other certificates may not be revoked yet.", nil,
 		func(status *Status) uint64 { return uint64(status.UnscannedKeyCount) })
+	addGauge("further_mirrors_failing", "Mirrors of cosigners.file outside the quorum whose last upload failed. It is 0 except on the leader.", nil,
+		func(status *Status) (count uint64) {
+			for _, mirror := range status.FurtherMirrors {
+				count += countTrue(mirror.Error != "")
+			}
+			return count
+		})
 	for _, mirror := range s.config.Mirrors {
 		addMirrorGauge := func(name, help string, read func(*Status, MirrorStatus) uint64) {
 			addGauge(name, help+" It is 0 except on the leader.", prometheus.Labels{"mirror": mirror.Verifier.ID().String()}, func(status *Status) uint64 {

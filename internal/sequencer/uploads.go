@@ -23,15 +23,19 @@ func (l *leadership) newUploaders(log *logstore.Log, setCallbacks func(mirrorInd
 	uploaders := make(mirrorUploaders, len(l.config.Mirrors))
 	for i, mirror := range l.config.Mirrors {
 		if !mirror.isRetired(l.loop.Now()) {
-			config := mirrorclient.Config{
-				Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: mtc.LogOrigin(l.ca.ID, log.Number), Store: log.Tiles,
-				Logger: l.logger.With("mirror", mirror.Verifier.ID(), "log_number", log.Number),
-			}
+			config := l.newUploaderConfig(log, mirror.Verifier, mirror.Transport)
 			setCallbacks(i, &config)
 			uploaders[i] = mirrorclient.NewUploader(config)
 		}
 	}
 	return uploaders
+}
+
+func (l *leadership) newUploaderConfig(log *logstore.Log, verifier *mtc.Verifier, transport mirrorclient.Transport) mirrorclient.Config {
+	return mirrorclient.Config{
+		Loop: l.loop, Transport: transport, Verifier: verifier, Origin: mtc.LogOrigin(l.ca.ID, log.Number), Store: log.Tiles,
+		Logger: l.logger.With("mirror", verifier.ID(), "log_number", log.Number),
+	}
 }
 
 // stop ends the uploads to the mirrors for whose index shouldStop is true.
