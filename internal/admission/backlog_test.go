@@ -103,6 +103,18 @@ func TestBurstIsAbsorbedWithoutARefusalUnlessTheOverloadLasts(t *testing.T) {
 	}
 }
 
+func TestLargestAccountDoesNotBearTheWholeWaitOfABurst(t *testing.T) {
+	largest, others := newOrderSource(ordersPerSecond/5, 1, 1, 1), newOrderSource(ordersPerSecond*3/5, 100, 10_000, 1)
+	largest.completesOrders, others.completesOrders = true, true
+	result := simulate(largest, others)
+	largest.costFactor, others.costFactor = 1.6, 1.6
+	result.runFor(8 * time.Second)
+	largest.costFactor, others.costFactor = 1, 1
+	if result.runFor(20 * time.Second); largest.refusedCount+others.refusedCount > 0 {
+		t.Errorf("%d orders of the largest account and %d others were refused, expected none", largest.refusedCount, others.refusedCount)
+	}
+}
+
 func TestFloodStartsFewOrdersDuringAStallOfTheShard(t *testing.T) {
 	flood := newOrderSource(5*ordersPerSecond, 1, 1, 1)
 	result := simulate(flood)

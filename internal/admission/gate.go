@@ -38,7 +38,7 @@ const (
 	// A waiting request occupies an HTTP/1.1 connection, so its client opens another one, whose
 	// handshake costs as much as an order. The queue therefore holds under a second of work.
 	queueLengthPerCPU, maxQueueLength = 512, 4096
-	// Several stock clients exit at their first 503. Until the gate must refuse a request, the queue is therefore burstFactor times as
+	// Several stock clients exit at their first 503. Until the gate has refused a queue's length of requests, the queue is therefore burstFactor times as
 	// long, and requests wait for up to maxBurstWait, which absorbs a failover or the end of an outage. From then until overloadTime
 	// after the last refusal, such a wait would only make every order late.
 	burstFactor, maxBurstWait, overloadTime = 4, 4 * time.Second, 5 * time.Second
@@ -122,12 +122,13 @@ type Gate struct {
 	retries     retryTable
 	majority    majorityVote
 	commonShare commonShareTable
-	// overloadEnd is overloadTime after the last tick that found a higher count of refused requests than refusedCount.
-	overloadEnd       time.Time
-	refusedCount      uint64
-	pools             poolTable
-	handshakeCapacity int64
-	isStopped         bool
+	// refusedCount is the number of refused requests at the last tick, the latest of them at lastRefusalTime. earlierRefusedCount
+	// of them preceded the last overloadTime without any.
+	refusedCount, earlierRefusedCount uint64
+	lastRefusalTime                   time.Time
+	pools                             poolTable
+	handshakeCapacity                 int64
+	isStopped                         bool
 
 	// For the metrics.
 	admittedCounts  [kindCount]uint64
@@ -264,7 +265,7 @@ func (g *Gate) getCapacity(work *Work, now time.Time) int64 {
 	switch work.Kind {
 	case Request:
 		// The refusals of a client with the majority free enough connections, so another one can wait out a stall.
-		if now.After(g.overloadEnd) || g.majority.isOther(work.Client) {
+		if !g.isRefusing(now) || g.majority.isOther(work.Client) {
 			return burstFactor * g.queueLength
 		}
 		// A waiting handshake shows that the network lacks a connection, which a refusal would free.
@@ -307,9 +308,14 @@ func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	return !g.hasBalance(Request) || g.ceiling.overloadedCount > 0 || g.pacer.isActive
 }
 
+// isRefusing reports whether queueLength requests were refused without a pause of overloadTime, and none has followed yet.
+func (g *Gate) isRefusing(now time.Time) bool {
+	return g.refusedCount-g.earlierRefusedCount >= uint64(g.queueLength) && now.Sub(g.lastRefusalTime) < overloadTime
+}
+
 func (g *Gate) refuseOverdueWork(now time.Time) {
 	requestWait := maxBurstWait
-	if now.Before(g.overloadEnd) && !g.majority.hasMajority() {
+	if g.isRefusing(now) && !g.majority.hasMajority() {
 		requestWait = maxWait
 	}
 	for kind, wait := range [kindCount]time.Duration{
@@ -317,8 +323,12 @@ func (g *Gate) refuseOverdueWork(now time.Time) {
 	} {
 		g.queues[kind].RefuseBefore(now.Add(-wait))
 	}
-	if count := g.queues[Request].refusedCount + g.queues[retry].refusedCount; count > g.refusedCount {
-		g.refusedCount, g.overloadEnd = count, now.Add(overloadTime)
+	count := g.queues[Request].refusedCount + g.queues[retry].refusedCount
+	if now.Sub(g.lastRefusalTime) >= overloadTime {
+		g.earlierRefusedCount = g.refusedCount
+	}
+	if count > g.refusedCount {
+		g.refusedCount, g.lastRefusalTime = count, now
 	}
 }
 
@@ -343,7 +353,7 @@ func (g *Gate) admitNext(now time.Time) bool {
 
 // admitItem admits the next item of the queue of kind, which must not be empty.
 func (g *Gate) admitItem(kind Kind, now time.Time) {
-	item := g.queues[kind].Pop(now)
+	item := g.popItem(kind, now)
 	if kind == Handshake && item.reward != nil && g.handshakeCount < handshakeBurstPerCPU*g.cpuCount {
 		g.handshakeCount++
 		item.Cost /= unproductiveFactor
@@ -366,6 +376,18 @@ func (g *Gate) admitItem(kind Kind, now time.Time) {
 		item.attempt.unixSeconds = uint32(now.Unix())
 	}
 	item.Waiter.Resume(true)
+}
+
+// popItem departs from the clients' turns in a burst. They would put its whole wait on the largest client, whose
+// requests would be refused although all of them could be on time.
+func (g *Gate) popItem(kind Kind, now time.Time) Item {
+	queue := g.queues[kind]
+	if oldest := queue.getOldest(); kind == Request && now.Sub(oldest.StartTime) >= maxWait &&
+		oldest.Client.Network != commonNetwork && !g.isRefusing(now) && !g.majority.hasMajority() {
+		queue.removeItem(oldest)
+		return oldest.Item
+	}
+	return queue.Pop(now)
 }
 
 // getWeight counts the waiting networks, so that a network gets the same share in each queue, but no queue outweighs

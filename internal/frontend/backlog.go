@@ -26,6 +26,8 @@ const (
 	// maxPollDelay bounds the time from the end of a stall until the last client has its certificate. The downloads of a
 	// backlog are spread over that time, in which they need about the CPU time that peak load leaves.
 	maxPollDelay = 24 * time.Second
+	// A shorter stall than minPostponingStall is probably a failover.
+	minPostponingStall = 4 * time.Second
 	// A full backlog shows an outage of over a minute.
 	minFullBacklogSeconds, maxFullBacklogSeconds = 30, 90
 
@@ -67,11 +69,13 @@ func (f *Frontend) shouldHoldPoll(state *shardapi.OrderState) bool {
 
 // schedulePoll returns the Retry-After, in seconds, of an order whose status is processing.
 func (f *Frontend) schedulePoll(state *shardapi.OrderState) int {
-	limit := int(min(f.getStallTime(state), maxPollDelay) / time.Second)
-	if limit < 2 {
+	stallTime := f.getStallTime(state)
+	if stallTime < minPostponingStall {
 		return 1
 	}
-	seconds := limit - rand.IntN(limit/2+1)
+	// With a narrow range, the polls of a backlog arrive at an even rate, as its orders did.
+	limit := int(min(stallTime*3/2, maxPollDelay) / time.Second)
+	seconds := limit - rand.IntN(limit/6+1)
 	f.polls.setDueTime(state.Order.ID, time.Now().Add(time.Duration(seconds)*time.Second))
 	return seconds
 }

@@ -74,7 +74,7 @@ func newOrderPath() string { return pathOrder + "/" + shardapi.NewOrderID(0, tim
 
 func TestRetryAfterOfAPollGrowsWithTheStall(t *testing.T) {
 	t.Parallel()
-	for stallTime, expected := range map[time.Duration][2]int{6 * time.Second: {3, 6}, 16 * time.Second: {8, 16}, time.Hour: {12, 24}} {
+	for stallTime, expected := range map[time.Duration][2]int{6 * time.Second: {8, 9}, 12 * time.Second: {15, 18}, time.Hour: {20, 24}} {
 		_, post := startBacklogFrontend(t, shardapi.Backlog{StallTime: stallTime})
 		for range 50 {
 			response := post(newOrderPath(), "")

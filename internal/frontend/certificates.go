@@ -48,7 +48,7 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 // draft-ietf-plants-merkle-tree-certs-09, Section 9.2).
 func (f *Frontend) serveCertificate(e *exchange) error {
 	// If another request's entry finalized the order, the proof for this frontend's entry fails.
-	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && len(e.payload) == 0 &&
+	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && recent.state.Serial != 0 && len(e.payload) == 0 &&
 		f.writeStandalone(e, newIssuedEntry(recent.state, recent.issuance), f.settings.Load().Readers) == nil {
 		return nil
 	}

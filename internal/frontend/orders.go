@@ -151,6 +151,7 @@ func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderStat
 	}
 	switch object.Status {
 	case acme.StatusValid:
+		f.recent.updateSerial(state)
 		object.Certificate = f.urls.formatOrder(pathCertificate, order.ID)
 	case acme.StatusProcessing:
 		e.response.RetryAfterSeconds = f.schedulePoll(state)

@@ -19,7 +19,7 @@ const (
 // checked. It never answers a poll.
 type recentOrder struct {
 	state *shardapi.OrderState
-	// issuance is the entry that this frontend proposed, if state is valid.
+	// issuance is the entry that this frontend proposed, or nil.
 	issuance *shardapi.Issuance
 }
 
@@ -42,6 +42,13 @@ func (r *recentOrders) get(id shardapi.OrderID, owner shardapi.AccountID) *recen
 		return recent
 	}
 	return nil
+}
+
+// updateSerial records that an order whose entry this frontend proposed has become valid.
+func (r *recentOrders) updateSerial(state *shardapi.OrderState) {
+	if recent := r.get(state.Order.ID, state.Order.Account); recent != nil && recent.issuance != nil && recent.state.Serial == 0 {
+		r.put(state, recent.issuance)
+	}
 }
 
 // take removes and returns the order that the request's path names, or returns nil.

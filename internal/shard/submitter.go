@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
@@ -19,7 +18,7 @@ const (
 	maxRunBytes              = sequencerapi.MaxRunBytes / 4
 	callTimeout              = 5 * time.Second
 	retryDelay               = 200 * time.Millisecond
-	// retryRunBytes ends the run after one that timed out, which may still occupy a slow link. Each reply
+	// retryRunBytes ends the run after one that failed, which may still occupy a slow link, or be rejected again throughout an outage. Each reply
 	// multiplies the limit by runGrowthFactor.
 	retryRunBytes, runGrowthFactor = 16 << 10, 4
 	// outcomeTimeout exceeds the two rounds for which a sequencer that accepts runs lets an entry wait.
@@ -103,7 +102,7 @@ func (s *submitter) submitRun() {
 			if err == nil {
 				s.next, s.hasNext = shardapi.Position{Epoch: run.Epoch, Sequence: reply.NextSequence}, true
 				s.maxByteCount = min(runGrowthFactor*s.maxByteCount, maxRunBytes)
-			} else if errors.Is(err, rpc.ErrUnavailable) {
+			} else {
 				s.maxByteCount = retryRunBytes
 			}
 			s.updateOutcomeDeadline(err == nil)
