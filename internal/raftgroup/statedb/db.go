@@ -100,6 +100,7 @@ func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
 // splitAtFirstByte keeps keys with different first bytes in different files. Files of time-ordered
 // keys then overlap no others, and compaction moves them instead of rewriting them.
 func splitAtFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	policy.DisableValueSeparationBySuffix = true // checkTable does not read value blocks.
 	if len(startKey) > 0 && startKey[0] < 0xff {
 		endKey = []byte{startKey[0] + 1}
 	}
