@@ -28,7 +28,7 @@ SEEDS ?= 100000
 .PHONY: build build-pkcs11 run bench bench-endpoints bench-pooled profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
-	CGO_ENABLED=0 $(GO) build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
+	CGO_ENABLED=0 $(GO) build -buildvcs=false -trimpath -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
 
 build-pkcs11: ## Write bin/mtca-pkcs11, which uses keys in a token and needs a C compiler.
 	CGO_ENABLED=1 $(GO) build -buildvcs=false -o bin/ ./cmd/mtca-pkcs11
