@@ -69,6 +69,11 @@ So 3.6 times as many rounds cost about the same, and **both targets for the p99 
 the frontends' [batch period](batch-period.md) of 20 ms. At 1,200 orders/s the mean request took 51 ms for newOrder, 17 for the authorization, 88 for the challenge, 13 for the download, and about 78 for the part of finalize
 outside the log. No interval of rounds can reach 0.3 s with that period.
 
+### Distant mirrors
+In a trace with mirrors 80 ms away a round took 185 ms, and one began every 115 ms, while slots lasted 60 ms. So half of the slots had no seal, and their entries waited for two timers again. A slot now lasts at least as long as a
+quorum needed to store one of the last two rounds, plus an eighth. With short slots forced at 500 orders/s, on 3 cores of a busy machine, the p99 went from 0.76 and 0.74 s to 0.72 and 0.70 s, and the sequencer's CPU time fell by a tenth.
+This came after the table above.
+
 ## Not kept
 A mirror's signatures are a third of its CPU time. CIRCL signs in 0.32 ms instead of 0.58, which is 5 us per certificate at 4,000/s. That does not justify a second implementation for a private key.
 

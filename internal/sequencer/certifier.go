@@ -156,7 +156,11 @@ func (c *certifier) recordStored(mirrorIndex int, size uint64, signature mtc.Not
 	if stored == nil || !c.IsActive() {
 		return false
 	}
+	hadQuorum := c.config.hasQuorum(stored.listStoringMirrors(), c.loop.Now())
 	if stored.addCheckpointSignature(mirrorIndex, signature) {
+		if !hadQuorum && c.config.hasQuorum(stored.listStoringMirrors(), c.loop.Now()) {
+			c.scheduler.recordStored()
+		}
 		c.postChange()
 	}
 	return !stored.isComplete && size > c.state.GetCurrentLog().CertifiedSize

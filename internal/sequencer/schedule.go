@@ -66,6 +66,10 @@ type runScheduler struct {
 	// proposedSlotCount is the number of slots whose runs are proposed but not applied.
 	proposedSlotCount int
 	isSealDue         bool
+
+	// sealTime is when the last seal began, until a quorum has stored its round. storeDurations has that time of the last two rounds.
+	sealTime       *time.Duration
+	storeDurations [2]time.Duration
 }
 
 // scheduledRun is a run that the leader has admitted.
@@ -121,7 +125,10 @@ func (s *runScheduler) openSlot() {
 			s.awaitedShards[shard] = true
 		}
 	}
-	s.nextSlotTime = max(s.nextSlotTime, now) + s.budget.startSlot(now)
+	// Runs that arrive before the mirrors permit a seal would only wait. The margin lets a late round catch up with the slots.
+	storeDuration := min(s.storeDurations[0], s.storeDurations[1])
+	mirrorInterval := min(storeDuration+storeDuration/8, maxIntervalFactor*s.budget.minInterval)
+	s.nextSlotTime = max(s.nextSlotTime, now) + max(s.budget.startSlot(now), mirrorInterval)
 	s.setTimer(max(collectionTime, 0), s.closeSlot)
 }
 
@@ -154,7 +161,18 @@ func (s *runScheduler) requestSeal() (isDue bool) {
 }
 
 // recordSeal uses up the permission of the last slot.
-func (s *runScheduler) recordSeal() { s.isSealDue = false }
+func (s *runScheduler) recordSeal() {
+	s.isSealDue = false
+	s.sealTime = new(s.loop.Monotonic())
+}
+
+// recordStored is called when a quorum has stored the round of the last seal.
+func (s *runScheduler) recordStored() {
+	if s.sealTime != nil {
+		s.storeDurations = [2]time.Duration{s.storeDurations[1], s.loop.Monotonic() - *s.sealTime}
+		s.sealTime = nil
+	}
+}
 
 // setTimer replaces the scheduler's only timer.
 func (s *runScheduler) setTimer(delay time.Duration, callback func()) {

@@ -19,6 +19,7 @@ func listRoundMutations() []mutation {
 			"a standby mirror's uploader has an old target", uploads, "uploader.DeferTarget(signed.getTarget())", "",
 			".", "TestStandbyMirror", "expected all",
 		},
+		{"slots ignore the mirrors", certifier, "c.scheduler.recordStored()", "", ".", "TestRunsOfAllShards", "expected at most"},
 		{"runs are not collected", "sequencer/schedule.go", "s.awaitedShards[shard] = true", "_ = shard", ".", "TestRunsOfAllShards", "expected at most"},
 	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -167,18 +168,25 @@ func (s scenario) startPunctualShard(number uint16, latency time.Duration) {
 	submitRun(0)
 }
 
+// With the distant mirrors, a round takes longer than the slot that the load alone would get.
 func TestRunsOfAllShardsShareOneRaftEntry(t *testing.T) {
-	s := startRoundScenario(t, 0, 0)
-	for i := range 4 {
-		s.startPunctualShard(uint16(i+1), time.Duration(i)*3*time.Millisecond)
-	}
-	s.run(3 * time.Second)
-	replica := s.sequencers.findLeader().replica
-	initialIndex, initialSealCount := replica.Status().Applied, len(s.audit.seals)
-	s.run(10 * time.Second)
-	entryCount, sealCount := int(replica.Status().Applied-initialIndex), len(s.audit.seals)-initialSealCount
-	// A round has its runs, its seal and its batch record. Every 2 s a landmark and a revocation list add an entry each.
-	if s.violation != nil || sealCount < 30 || entryCount > 3*sealCount+12 {
-		t.Errorf("%d rounds took %d Raft entries, expected at most 3 for each of 30 or more; violation: %v", sealCount, entryCount, s.violation)
+	for _, mirrorDelay := range []time.Duration{0, 4 * testMirrorDelay} {
+		s := startShapedScenario(t, shape{
+			sequencerCount: 3, shardReplicaCount: 3, roundInterval: 2 * testRoundInterval,
+			mirrorDelays: [mirrorCount]time.Duration(slices.Repeat([]time.Duration{mirrorDelay}, mirrorCount)),
+		})
+		s.run(time.Minute) // The credit for short slots accrues.
+		for i := range 4 {
+			s.startPunctualShard(uint16(i+1), time.Duration(i)*3*time.Millisecond)
+		}
+		s.run(time.Second)
+		replica := s.sequencers.findLeader().replica
+		initialIndex, initialSealCount := replica.Status().Applied, len(s.audit.seals)
+		s.run(10 * time.Second)
+		entryCount, sealCount := int(replica.Status().Applied-initialIndex), len(s.audit.seals)-initialSealCount
+		// A round has its runs, its seal and its batch record. Every 2 s a landmark and a revocation list add an entry each.
+		if s.violation != nil || sealCount < 20 || entryCount > 3*sealCount+12 {
+			t.Errorf("with mirrors at %v, %d rounds took %d Raft entries, expected at most 3 for each of 20 or more; violation: %v", mirrorDelay, sealCount, entryCount, s.violation)
+		}
 	}
 }
