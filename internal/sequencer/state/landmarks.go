@@ -27,8 +27,11 @@ const (
 	recoveryPeriodSeconds = DaySeconds
 )
 
+// landmarkApplier applies landmarks to a Machine, and with them the deletion of what has expired.
+type landmarkApplier struct{ *Machine }
+
 // applyLandmark appends a landmark (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
-func (m *Machine) applyLandmark(batch *pebble.Batch, c *Command) (any, error) {
+func (m landmarkApplier) applyLandmark(batch *pebble.Batch, c *Command) (any, error) {
 	landmark, latest := c.Landmark, m.events.GetLatestLandmark(m.getLogNumber())
 	if landmark.LogNumber != m.getLogNumber() || landmark.Number != latest.Number+1 ||
 		landmark.Size <= latest.Size || landmark.Size > m.getCurrentLog().CertifiedSize {
@@ -58,12 +61,12 @@ func (m *Machine) applyLandmark(batch *pebble.Batch, c *Command) (any, error) {
 }
 
 // getEntryTime returns the earlier of the leader's clock and that of the frontend which built the newest entry.
-func (m *Machine) getEntryTime(c *Command) int64 {
+func (m landmarkApplier) getEntryTime(c *Command) int64 {
 	return min(c.Time, m.MaxNotAfter-MaxLifetimeSeconds)
 }
 
 // deleteExpired deletes what has passed its retention period on both clocks.
-func (m *Machine) deleteExpired(batch *pebble.Batch, c *Command) error {
+func (m landmarkApplier) deleteExpired(batch *pebble.Batch, c *Command) error {
 	var serialMapEnd, sequenceMapEnd mtc.Serial
 	for logNumber := uint16(1); logNumber <= m.getLogNumber(); logNumber++ {
 		expiredSize := m.findExpiredSize(logNumber, c.Time, recordRetentionSeconds)
@@ -90,7 +93,7 @@ func (m *Machine) deleteExpired(batch *pebble.Batch, c *Command) error {
 
 // findExpiredSize returns the size of a log's last landmark that expired over retentionSeconds before a Unix time,
 // and that is older than a lifetime and retentionSeconds in running time.
-func (m *Machine) findExpiredSize(logNumber uint16, now, retentionSeconds int64) uint64 {
+func (m landmarkApplier) findExpiredSize(logNumber uint16, now, retentionSeconds int64) uint64 {
 	agedEnd := mtc.Serial(m.ages.FindAgedEnd(time.Duration(MaxLifetimeSeconds+retentionSeconds) * time.Second))
 	return m.events.FindLastLandmark(logNumber, func(landmark *sequencerapi.LandmarkRecord) bool {
 		return landmark.Expiry < now-retentionSeconds && mtc.NewSerial(logNumber, landmark.Size) <= agedEnd
@@ -98,7 +101,7 @@ func (m *Machine) findExpiredSize(logNumber uint16, now, retentionSeconds int64)
 }
 
 // deleteRecords deletes the batch records of a log below expiredSize, and its revocations below revocationStart.
-func (m *Machine) deleteRecords(batch *pebble.Batch, logNumber uint16, expiredSize, revocationStart uint64) error {
+func (m landmarkApplier) deleteRecords(batch *pebble.Batch, logNumber uint16, expiredSize, revocationStart uint64) error {
 	log := &m.Logs[logNumber-1]
 	if expiredSize > log.ExpiredSize {
 		log.raiseExpiredSize(expiredSize)
@@ -115,7 +118,7 @@ func (m *Machine) deleteRecords(batch *pebble.Batch, logNumber uint16, expiredSi
 
 // replayWallClockDeletion applies the command of an earlier release, which has no running time. All replicas must agree on
 // the revocations that it has deleted. No command depends on an expired part of the serial map, so that stays.
-func (m *Machine) replayWallClockDeletion(batch *pebble.Batch, c *Command) error {
+func (m landmarkApplier) replayWallClockDeletion(batch *pebble.Batch, c *Command) error {
 	now := min(m.getEntryTime(c), cmp.Or(c.DeletionLimit, c.Time))
 	for logNumber := uint16(1); logNumber <= m.getLogNumber(); logNumber++ {
 		expiredSize := max(m.events.FindExpiredLandmark(logNumber, now-2*DaySeconds).Size, m.Logs[logNumber-1].ExpiredSize)

@@ -208,25 +208,25 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 	case c.Certification != nil:
 		return m.applyCertification(batch, c.Certification)
 	case c.Landmark != nil:
-		return m.applyLandmark(batch, c)
+		return landmarkApplier{m}.applyLandmark(batch, c)
 	case c.Revocation != nil:
-		return m.applyRevocation(batch, c.Revocation, c.Time)
+		return revoker{m}.applyRevocation(batch, c.Revocation, c.Time)
 	case c.KeyScan != nil:
-		return nil, m.applyKeyScan(batch, c.KeyScan, c.Time)
+		return nil, revoker{m}.applyKeyScan(batch, c.KeyScan, c.Time)
 	case c.RevokedRange != nil:
-		return m.applyRevokedRange(batch, *c.RevokedRange, false, c.Time)
+		return revoker{m}.applyRevokedRange(batch, *c.RevokedRange, false, c.Time)
 	case c.MergedRange != nil:
-		return m.applyRevokedRange(batch, *c.MergedRange, true, c.Time)
+		return revoker{m}.applyRevokedRange(batch, *c.MergedRange, true, c.Time)
 	case c.RenewalWindow != nil:
-		return nil, m.applyRenewalWindow(batch, c.RenewalWindow)
+		return nil, revoker{m}.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.CRL != nil:
-		return m.applyCRL(c.CRL, c.Time), nil
+		return revoker{m}.applyCRL(c.CRL, c.Time), nil
 	case c.Accounts != nil:
 		return applyAccounts(batch, c.Accounts)
 	case c.AddDeferredEvents:
-		return nil, m.applyDeferredEvents(batch, c.Time)
+		return nil, revoker{m}.applyDeferredEvents(batch, c.Time)
 	case len(c.RepeatedEvents) > 0:
-		return m.applyRepeatedEvents(batch, c.RepeatedEvents, c.Time)
+		return revoker{m}.applyRepeatedEvents(batch, c.RepeatedEvents, c.Time)
 	case c.Reopening != nil:
 		return m.applyReopening(batch, c.Reopening)
 	case c.CheckedHistoryID != 0:

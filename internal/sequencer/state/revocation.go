@@ -21,7 +21,10 @@ const (
 var ErrRangeLimit = fmt.Errorf("%w: the limit of %d revoked ranges with unexpired certificates is reached; "+
 	"extend or join earlier ranges, or revoke single certificates", rpc.ErrRejected, maxRevokedRanges)
 
-func (m *Machine) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now int64) (any, error) {
+// revoker applies revocations, renewal windows and the numbers of CRLs to a Machine.
+type revoker struct{ *Machine }
+
+func (m revoker) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now int64) (any, error) {
 	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
 	if err != nil {
 		return nil, err
@@ -35,7 +38,7 @@ func (m *Machine) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now
 
 // revokeCertificate records revocation unless the certificate is revoked for as strong a reason. It
 // reports whether the revocation in effect stems from the same request.
-func (m *Machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, now int64) (isOwn bool, err error) {
+func (m revoker) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, now int64) (isOwn bool, err error) {
 	previous, err := readRevocation(batch, revocation.Serial)
 	if err != nil {
 		return false, err
@@ -50,7 +53,7 @@ func (m *Machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi
 	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation})
 }
 
-func (m *Machine) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now int64) error {
+func (m revoker) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now int64) error {
 	for _, revocation := range result.Revocations {
 		if _, err := m.revokeCertificate(batch, revocation, now); err != nil {
 			return err
@@ -62,7 +65,7 @@ func (m *Machine) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now i
 }
 
 // applyRevokedRange counts every earlier range against the limit, or with isMerged only those that relying parties would receive.
-func (m *Machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, isMerged bool, now int64) (any, error) {
+func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, isMerged bool, now int64) (any, error) {
 	contains := func(existing sequencerapi.RevokedRange) bool {
 		return existing.Start <= revoked.Start && revoked.End <= existing.End
 	}
@@ -79,7 +82,7 @@ func (m *Machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Re
 	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})
 }
 
-func (m *Machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
+func (m revoker) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
 	if windows := m.events.RenewalWindows; len(windows) > 0 {
 		last := windows[len(windows)-1]
 		last.NextSerial = window.NextSerial // The log may have grown before a retry of the request.
@@ -92,7 +95,7 @@ func (m *Machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.R
 
 // applyCRL numbers a set of CRLs. The number is at least the time in milliseconds, so that it also
 // increases across a rollback.
-func (m *Machine) applyCRL(proposed *CRLRecord, now int64) CRLRecord {
+func (m revoker) applyCRL(proposed *CRLRecord, now int64) CRLRecord {
 	m.CRL = CRLRecord{Number: max(m.CRL.Number+1, proposed.Number, uint64(max(now, 0))*1000), ThisUpdate: now, NextEvent: proposed.NextEvent}
 	return m.CRL
 }

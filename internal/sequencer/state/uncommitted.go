@@ -131,7 +131,7 @@ func (m *Machine) deferEvent(batch *pebble.Batch, event sequencerapi.Event) erro
 }
 
 // applyDeferredEvents repeats a bounded number of the deferred revocations. One that is in effect changes nothing.
-func (m *Machine) applyDeferredEvents(batch *pebble.Batch, now int64) error {
+func (m revoker) applyDeferredEvents(batch *pebble.Batch, now int64) error {
 	return visitKeys(batch, []byte{prefixDeferred}, []byte{prefixDeferred + 1}, func(iterator *pebble.Iterator) error {
 		m.HasDeferredEvents = iterator.First()
 		for i := 0; i < maxListedEvents && m.HasDeferredEvents; i, m.HasDeferredEvents = i+1, iterator.Next() {
@@ -148,7 +148,7 @@ func (m *Machine) applyDeferredEvents(batch *pebble.Batch, now int64) error {
 }
 
 // applyRepeatedEvents applies all of events, and returns the refusal of a range if there is one.
-func (m *Machine) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, now int64) (result any, err error) {
+func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, now int64) (result any, err error) {
 	for i := range events {
 		refused, err := m.repeatEvent(batch, &events[i], now)
 		if err != nil {
@@ -162,7 +162,7 @@ func (m *Machine) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi
 }
 
 // repeatEvent gives a revocation, range or blocked key the next position, unless it is in effect. Its result is nil or a refusal.
-func (m *Machine) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
+func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
 	switch {
 	case event.Revocation != nil:
 		_, err = m.revokeCertificate(batch, *event.Revocation, now)
