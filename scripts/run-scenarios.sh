@@ -15,7 +15,7 @@ mkdir -p "$directory"
 # count_shards prints the shards of a scenario that runs the renewal storm, and nothing for one that fixes its workload.
 count_shards() {
 	case $1 in
-	overload* | flood) ;;
+	overload* | flood | slow-mirror) ;;
 	shard-outage) echo 4 ;;
 	leader-faults | sequencer-kills | greedy-*) echo 1 ;;
 	*) echo 2 ;;
@@ -29,7 +29,7 @@ run_lane() {
 		shard_count=$(count_shards "$scenario")
 		flags=(--scenario "$scenario" --server-cpus "$server_cpus" --greedy-cpus "${greedy_cpus:-$generator_cpus}")
 		[[ -z $shard_count ]] || flags+=(--storm-mix --renewal-fraction 1 --population "$directory/population-$shard_count")
-		[[ -z $shard_count || $scenario == greedy-* ]] || flags+=(--capacity-fraction 0.8)
+		[[ $scenario =~ ^(overload|flood|greedy-) ]] || flags+=(--capacity-fraction 0.8)
 		run=$(mktemp -u "$directory/$scenario-XXXX")
 		taskset -c "$generator_cpus" "$simulator" chaos "${flags[@]}" --capacity-duration "${CAPACITY_DURATION:-200s}" --ramp 8s --warm-up 15s \
 			--base-port $((13000 + 500 * index)) --directory "$run" --json "$run.json" >"$run.txt" 2>&1

@@ -1,0 +1,71 @@
+# Orders during an outage of the log
+
+Unless a line says otherwise, the runs are single ones of the renewal storm, with the servers on 2 pinned cores of a busy 32-core machine with IFMA.
+
+## Problem
+
+A shard refused new orders once 1,000 entries had waited for 5 s. The frontends then spent the outage on refusals, so at 80% of the capacity an outage of T seconds
+left 4T of work. certbot exits at its first 503, and returns in 12 hours. Yet validation and finalization need neither the sequencer nor the mirrors.
+
+## The bound
+
+| Option | Verdict |
+|---|---|
+| A count alone: 3 million, a minute of 50,000/s | At a lower rate it accepts orders for an hour. Their clients are gone after 90 s, and their entries delay the orders after the outage. |
+| An age alone | An ordinary load would be refused although its backlog costs nothing, and a new leader does not know the age. |
+| **3 million, or 75 s and 10,000** | 75 s is below certbot's 90 s. A change of leader restarts the age, which the count covers. |
+
+The entries were on disk already. Frontends learn of the backlog from their probes of each shard, four a second, so no reply grew, and a full backlog is refused before the JWS is parsed.
+
+Two other limits ended orders during an outage of the sequencer. A reader's status of the replaced certificate expired after 10 s; a replacement now uses a stale one. A frontend's list of
+blocked keys expired after 20 s; newAccount and the steps of an order now accept 90 s. That is a loss: a frontend that is cut off from every current reader lets a blocked account key validate
+orders for 70 s longer. It [cannot tell](blocked-account-key.md) that case from the outage, and the sequencer still logs no such entry.
+
+## When a waiting client should return
+
+After the outage each waiting order needs a poll and a download, which by my estimate from profiles are 23% of its cost. 30 s at 80% leave 5.5 s of work, and the 20% that is spare gives 5.6 s in 28 s.
+So the downloads must be spread evenly over the whole time that is allowed, and nothing else may be wasted.
+
+| Rule | Verdict |
+|---|---|
+| Hold every poll, `Retry-After: 1` | Not run. The whole backlog returns within 5.5 s. |
+| The order's own wait, doubling | Not run. It has about twice the polls, and the youngest orders all return in the first seconds. |
+| Half of the stall to all of it, at most 12 to 24 s | Two thirds return in the first 12 s. |
+| **1.25 to 1.5 times the stall, at most 20 to 24 s** | Nearly all have the same period, so they return at the rate at which they arrived. |
+
+The finalization itself is still held for 4.5 s. Otherwise the orders of the 1 to 3 s between the end of a fault and the first certification would be postponed by 20 s.
+certbot ignores `Retry-After` and polls every second, so a poll that comes early is held. A table of 2 MiB on each frontend recognizes it; the `User-Agent` would cover only the clients that I know.
+
+Closing a waiting client's connection was rejected, because its poll would then need a handshake. It is merely evictable after 2 s.
+
+## Results
+
+`mirror-backlog`, 30 s without a quorum:
+
+| Version | Orders/s | Refused requests | Backlog gone after | Later orders within 10 s |
+|---|---|---|---|---|
+| The bound, and `Retry-After` up to 12 to 24 s | 404, of 503 | 38, perhaps of the generator's probes, which then still counted | 26.8 s | 99.2% |
+| Also a wait of 4 s before a refusal, after other work had halved the cost of an order | 926, of 1,164 | 10,152 | 28.4 s | 89.2% |
+| Also the four changes below | 928 | 251 | 27.1 s | 98.8% |
+| Also the oldest request first, in a slower phase of the machine (2,385 µs a certificate instead of 2,137) | 928 | 18,427 | 26.8 s | 86.7% |
+
+The last two rows had a fixed rate, at a load average of about 40. They show how little margin the arithmetic above leaves: a machine that is 10% slower has half of the spare capacity.
+certbot obtained its certificate in every run. After 130 s without a quorum at 900 orders/s, refusals began at 75 s, the frontends' and shards' memory was flat from then on, and the full rate returned within 8 s.
+
+I had expected the first result to carry over. But most of the saving was in signatures and storage, and less in polls, downloads and handshakes. At "80%" the cores were 90 to 97% busy,
+because batches shrink with the load. During the outage pooled HTTP/1.1 clients need a new connection for each order, 200 more handshakes a second, and the shards went from 0.29 to 0.44 cores.
+The four changes were not measured separately:
+
+- The narrow range of `Retry-After`.
+- A shard built a run of 1 MB five times a second, only to have it rejected. It now retries with 16 KB.
+- The frontend keeps the entry that it proposed, so the download after a poll needs no shard.
+- One refusal shortened the wait of all requests to 2 s, which caused the next thousand. That now takes a queue's length of refusals.
+
+The remaining 251 refusals came while the queue held only a second of work. Fair turns put the whole wait on the largest account. In a burst, a request that has waited for 2 s now goes next
+(`TestLargestAccountDoesNotBearTheWholeWaitOfABurst`: 2,135 refusals before, none after).
+
+A long queue at all times was worse. In the model of the gate's tests, 53% of the orders after 10 s without a shard were on time, against 83% with a short queue and 78% with one that shortens itself.
+
+## What remains
+
+No work is possible while no shard or no frontend responds, so such an outage still takes four times its length to drain at 80%. Only spare capacity changes that.
