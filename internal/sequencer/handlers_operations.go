@@ -37,15 +37,17 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 			reply(nil, newRejection("%s has expired and is pruned", request.Serial.Describe()))
 		} else if err != nil {
 			reply(nil, markUnavailable(err))
-		} else if !l.IsActive() {
-			reply(nil, l.newNotLeaderError())
 		} else {
-			l.revokeEntry(request, entry, reply)
+			l.revocations.enqueue(l.loop, func() { l.revokeEntry(request, entry, reply) })
 		}
 	})
 }
 
 func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, reply func(*sequencerapi.RevokeReply, error)) {
+	if !l.IsActive() {
+		reply(nil, l.newNotLeaderError())
+		return
+	}
 	notAfter, keyHash, err := mtc.SummarizeEntry(entry)
 	if err != nil {
 		reply(nil, newRejection("%s is not a certificate: %v", request.Serial.Describe(), err))

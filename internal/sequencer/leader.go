@@ -50,6 +50,7 @@ type leader struct {
 	crls        *revocation.CRLPublisher
 	lists       *revocation.ListPublisher
 	keyScanner  *revocation.KeyScanner
+	revocations revocationBatcher
 
 	// phaseDraining and phaseAbandoning last until these monotonic times.
 	drainDeadline, abandonDeadline time.Duration
