@@ -22,6 +22,8 @@ const (
 	// After a batch of n requests, the next one waits n times lingerPerRequest, up to MaxLinger.
 	// Batches therefore grow once requests arrive faster than one per lingerPerRequest.
 	lingerPerRequest = 2 * time.Millisecond
+	// Fewer reads than minSeparateReads wait for the entry of their batch. More are worth a ReadIndex round, which needs no fsync.
+	minSeparateReads = 64
 )
 
 // pendingEntry holds the callers that wait for one log index to be applied.
@@ -115,7 +117,7 @@ func (queue *proposalQueue) getFlushDelay() time.Duration {
 	return queue.nextFlushTime - s.config.Loop.Monotonic()
 }
 
-// flushRequests turns the open requests into one Raft entry or, without commands, one ReadIndex.
+// flushRequests turns the open requests into one Raft entry, one ReadIndex, or both.
 func (queue *proposalQueue) flushRequests() {
 	s := queue.session
 	requestCount := queue.open.countRequests()
@@ -127,10 +129,17 @@ func (queue *proposalQueue) flushRequests() {
 	queue.pendingCount -= requestCount
 	queue.pendingBytes -= pending.byteCount
 	queue.nextFlushTime = s.config.Loop.Monotonic() + min(time.Duration(requestCount)*lingerPerRequest, s.config.Limits.MaxLinger)
+	if len(pending.commands) == 0 || len(pending.reads) >= minSeparateReads {
+		queue.requestReadIndex(&pendingEntry{reads: pending.reads})
+		pending.reads = nil
+	}
 	if len(pending.commands) > 0 {
 		queue.proposeEntry(queue.data, pending)
-		return
 	}
+}
+
+func (queue *proposalQueue) requestReadIndex(pending *pendingEntry) {
+	s := queue.session
 	queue.lastReadNumber++
 	pending.index, pending.archiveCall = queue.lastReadNumber, s.archiver.callCount+1
 	s.archiver.awaitedCall = pending.archiveCall

@@ -2,6 +2,8 @@ package raftgroup
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -31,5 +33,29 @@ func TestBatchDelayReplacesTheLinger(t *testing.T) {
 	third := g.propose(leader, "third")
 	if g.Run(time.Second / 2); *third != nil {
 		t.Errorf("without a batch delay the command ended with %v", *third)
+	}
+}
+
+func TestOnlyManyReadsOvertakeTheEntryOfTheirBatch(t *testing.T) {
+	g := startTestGroup(t, 3)
+	for _, readCount := range []int{minSeparateReads - 1, minSeparateReads} {
+		g.commit(1)
+		g.Run(time.Second)
+		leader, committedCount := g.findLeader(), len(g.acknowledged)
+		command := g.propose(leader, fmt.Sprint("beside ", readCount, " reads"))
+		var visibleCounts []int
+		for range readCount {
+			leader.replica.Read(func(err error) {
+				requireErrorIs(t, err, nil)
+				visibleCounts = append(visibleCounts, len(leader.list.commands))
+			})
+		}
+		requireErrorIs(t, g.awaitOutcome(command), nil)
+		if readCount < minSeparateReads {
+			committedCount++
+		}
+		if !slices.Equal(visibleCounts, slices.Repeat([]int{committedCount}, readCount)) {
+			t.Errorf("%d reads saw %v commands, expected %d each", readCount, visibleCounts, committedCount)
+		}
 	}
 }
