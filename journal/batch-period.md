@@ -66,8 +66,46 @@ archive 3 to 5 ms. And each millisecond of the period adds about 14 ms to an ord
 So the period is short only where an entry has many requests to share its cost, and long only where there are many groups. The frontend sees both in the records per frame and in its
 frames per second. A rule by the fill alone gave 40 ms to a small cluster at 500 orders/s, whose median rose from 0.86 to 1.25 s for no gain.
 
+## Results
+
+The same machine, after the other changes of this release, with 100,000 certificates and runs of 8 s. The two sizes alternated. Times are in µs per certificate, and orders had a timeout of 6 s.
+
+| Renewal storm, 4,000/s | Frontends | Shards | Others | All | p50, s | p99, s | Mean ms of a read |
+|---|---|---|---|---|---|---|---|
+| 2 x 2 | 1,471, 1,478, 1,509 | 446, 399, 423 | 272, 232, 255 | 2,189, 2,109, 2,187 | 0.70, 0.68, 0.69 | 4.5, 4.5, 4.5 | 17 to 19 |
+| 16 x 8 | 1,906, 1,748, 1,763 | 517, 434, 440 | 323, 261, 259 | 2,746, 2,443, 2,462 | 0.99, 0.96, 0.97 | 5.5, 5.4, 5.4 | 38 to 43 |
+
+The ratios are 1.25, 1.16 and 1.13. The wide cluster pays with 0.3 s in the median and 0.9 s at p99. What remains is in the frontends, which at 250 orders/s each
+wake for few requests: by `perf`, a third of their excess is the scheduler and the monitor thread, and the rest is spread over all code.
+
+## Latency
+
+A pooled order for a new name makes 10 calls to shards in sequence, of which half are reads, and one to a reader. One run each at 5,000/s:
+
+| Period | Reads | Mean ms of a read, a write | p50, p99 in s | Shards and archive | All |
+|---|---|---|---|---|---|
+| 20 ms | with the entry | 23, 22 | 0.47, 0.65 | 241 | 1,150 |
+| 10 ms | with the entry | 15, 15 | 0.35, 0.44 | 310 | 1,229 |
+| **10 ms** | **own ReadIndex** | 10, 14 | 0.31, 0.39 | 327 | 1,203 |
+| 5 ms | own ReadIndex | 8, 12 | 0.29, 0.37 | 513 | 1,494 |
+
+A batch with 64 reads or more now confirms them separately, without the entry's fsyncs. Those runs separated the reads of every batch.
+
+**The target of 0.3 s is missed by 0.09 s,** and no period reaches it: 5 ms gains 0.03 s for a quarter more CPU time. The log's round takes about 0.08 s, and each of the 5 requests also waits for a tick of the
+frontend's sockets. What would close the gap is fewer calls in sequence. A new name costs three or four of them for its rate limits, and the challenge reads the authorization that the previous request has read.
+
 ## Fixed costs
 
 Each frontend probes every replica twice a second, and each probe woke a follower and started a timer on its connection: 860 calls/s at 16 x 8. The probes of all nodes now leave
 at the same instants. The checks of all connections and the stall check of a process share one timer phase. Raft's ticks keep their own phase, since replicas that
 tick together split their votes more often.
+
+The frontends' probes of their routes are reads, and on an idle shard each cost a ReadIndex round and a call to the archive. They now leave together too. An idle cluster of 16 x 8 on a busy Xeon, by `/proc/PID/task/*/schedstat`:
+
+| Build | Cores | Context switches per second |
+|---|---|---|
+| gRPC | 0.66, 0.72, 0.69 | 16,500 |
+| Frames on TLS, with aligned checks and probes of replicas | 0.52 | 10,100 |
+| With aligned probes of routes, and other changes of this release | 0.34, 0.35 | 7,500 |
+
+Probing a connection later while it carries only one-way messages would save about 3 µs per certificate, and leave a paused peer less time. It was not built.

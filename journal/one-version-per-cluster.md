@@ -8,4 +8,5 @@
   - A version in the gRPC service name. The old program needs no change: its stream fails before any message, with an error that it already shows in its status.
 - **Decision.** The service name holds the protocol version, and `owner.json` the format version, which both earlier releases already check. An upgrade
   across versions is one full stop and start.
+- **Later.** The version moved to ALPN when [gRPC was removed](batch-period.md#grpc).
 - **Detail.** Only `mtca serve` migrates the stamp. If `check-storage` did, checking a backup would make it unusable for the release that wrote it.

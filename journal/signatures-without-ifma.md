@@ -37,7 +37,22 @@ reduced, so each function is compared exactly with `math/big`. The code has the 
 | The lanes' inversion and a Montgomery multiplication for `u1` and `u2` | `math/big` took 3 µs to invert. Its three divisions were then still 1.1% of a frontend, and are now 0.4%. |
 | Extensions are encoded without `cryptobyte.Builder` | Its recursion grew the goroutine's stack, which was half of `BuildEntry`'s 1.25% of a frontend. 18 allocations became 2. |
 
-RESULTS
+## Results
+
+One core of an idle AMD EPYC (Zen 3), medians of 3 runs in µs, which differed by under 8% (`BenchmarkVerifyX509`). The libraries' column already has the new table shape and scalar arithmetic, so it shows the assembly by itself.
+
+| Key | Standard library | First use: libraries | ADX | Busy key: libraries | ADX |
+|---|---|---|---|---|---|
+| P-256 | 82 | 60 | 52 | 15.1 | 12.8 |
+| P-384 | 698 | 464 | 199 | 118 | 49 |
+| RSA-2048 | 35 | 35 | 18 | 23 | 17 |
+| RSA-4096 | 279 | 119 | 60 | 111 | 59 |
+
+I had expected 30% for P-256 from the number of instructions, and it is 15%. The likely cause is the latency of the carry chains, since a doubling has only two independent multiplications at a time. That was not measured.
+
+Weighted by the first table, a renewal's verifications take about 175 µs with ADX and 235 µs with the libraries, against the limit of 85. The times of small tables in that sum are scaled from their products.
+In a frontend on a busy Xeon, at 750 to 900 renewals/s, verification was 20% of the profile with ADX (286 µs), and 14% with IFMA (184 µs). Before, it was 20% of a frontend that took 2,290 µs at 250 renewals/s. Those are single runs,
+between which other changes landed. The run of the whole cluster that should have isolated ADX exceeded its time limit.
 
 Differential fuzzing ran for 2.5 minutes for each target, without a difference: 480,000 sets of extreme operands, 36,000 constructed signatures on every table, 106,000 powers and 460,000 inputs against `crypto/x509`.
 
