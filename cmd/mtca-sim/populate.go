@@ -1,14 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/populate"
 )
@@ -19,7 +23,8 @@ const maxUploadTime = 100 * time.Microsecond
 type populateCommand struct {
 	Out          string `required:"" placeholder:"DIR" help:"Directory of the new cluster. It must be empty or missing."`
 	Size         uint32 `required:"" placeholder:"N" help:"Number of certificates."`
-	Shards       int    `default:"2" help:"Number of shards."`
+	Shards       int    `xor:"topology" help:"Number of shards. Default: 2."`
+	Cluster      string `xor:"topology" placeholder:"FILE" help:"Create the nodes of this cluster file, as \"mtca init\" does, instead of those of \"mtca dev\". They are not started."`
 	Seed         uint64 `default:"1" help:"Determines the names, the account keys and the order of the renewals."`
 	clusterFlags `group:"First start"`
 }
@@ -40,7 +45,7 @@ func (c *populateCommand) Run(ctx context.Context) error {
 	}
 	startTime := time.Now()
 	population := load.NewPopulation(load.NewStormMix())
-	population.Seed, population.Size, population.RoundSize, population.ShardCount = c.Seed, c.Size, populate.RoundSize, c.Shards
+	population.Seed, population.Size, population.RoundSize, population.ShardCount = c.Seed, c.Size, populate.RoundSize, cmp.Or(c.Shards, 2)
 	population.End = startTime.Add(-populate.MinAge).Truncate(time.Second).UTC()
 	population.Start = population.End.Add(-populate.Period)
 	program, programErr := c.findProgram()
@@ -48,9 +53,7 @@ func (c *populateCommand) Run(ctx context.Context) error {
 	if err := errors.Join(population.Check(), programErr, directoryErr); err != nil {
 		return err
 	}
-	endpoints, err := devcluster.Provision(devcluster.Options{
-		Directory: directory, BasePort: c.BasePort, ShardCount: c.Shards, HTTP01Port: c.BasePort + http01PortOffset, LandmarkInterval: time.Hour,
-	})
+	endpoints, err := c.provisionNodes(directory, program, population.ShardCount)
 	if err != nil {
 		return err
 	}
@@ -60,6 +63,10 @@ func (c *populateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is incomplete: %w", c.Out, err)
 	}
 	fillTime := time.Since(startTime)
+	if c.Cluster != "" {
+		fmt.Printf("Stored %d certificates in %.1f s.\n", c.Size, fillTime.Seconds())
+		return population.Write(directory)
+	}
 	fmt.Fprintln(os.Stderr, "Starting the cluster, which fills its WAL archive")
 	cluster, err := devcluster.StartChildCommand(ctx, []string{program}, devcluster.StartTimeout+time.Duration(c.Size)*maxUploadTime, directory, c.listDevFlags()...)
 	if err != nil {
@@ -68,4 +75,24 @@ func (c *populateCommand) Run(ctx context.Context) error {
 	cluster.Stop()
 	fmt.Printf("Stored %d certificates in %.1f s. The first start took %.1f s.\n", c.Size, fillTime.Seconds(), (time.Since(startTime) - fillTime).Seconds())
 	return population.Write(directory)
+}
+
+func (c *populateCommand) provisionNodes(directory, program string, shardCount int) (*devcluster.Endpoints, error) {
+	if c.Cluster == "" {
+		return devcluster.Provision(devcluster.Options{
+			Directory: directory, BasePort: c.BasePort, ShardCount: shardCount, HTTP01Port: c.BasePort + http01PortOffset, LandmarkInterval: time.Hour,
+		})
+	}
+	cluster, err := config.LoadCluster(c.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	isForeign := func(mirror config.Mirror) bool { return mirror.PublicListen == "" || mirror.KeyFile != "" }
+	if cluster.DataRoot != "" || cluster.CA.KeyFile != "" || slices.ContainsFunc(cluster.Mirrors, isForeign) || !slices.Equal(cluster.Policy.AllowedSuffixes, []string{"test"}) {
+		return nil, fmt.Errorf(`--cluster %s: expected policy.allowed_suffixes = ["test"], public_listen for every mirror, and no data_root or key_file`, c.Cluster)
+	}
+	if _, err := provision.Create(cluster, directory); err != nil {
+		return nil, err
+	}
+	return devcluster.DescribeCluster(cluster, directory, program)
 }
