@@ -6,7 +6,7 @@ This entry covers everything except signatures, calls to other nodes and admissi
 **Method.** The frontends of one cluster ran different builds at the same time, as in [frontend-counts.md](frontend-counts.md). The generator took them in
 turn, and each figure is the ratio of their CPU times per request. "EPYC" is an idle 32-core AMD virtual machine without IFMA and with 512 KiB of L2 cache per core.
 There each frontend had 2,000 renewals/s of a population of 100,000, or 2,500 pooled orders/s, for 8 s. Equal builds gave 0.994 in the storm, and 0.952, 0.989 and 1.015 with pooled orders,
-where the two may have different numbers of threads. "Xeon" is 4 cores of a busy machine, at 300 to 350 renewals/s each. Each number is one run.
+where the two may have different numbers of threads. "Xeon" is 4 cores of a busy machine, at 250 to 500 renewals/s or 600 to 1,000 pooled orders/s each, with IFMA switched off except in the first row of gains. Each number is one run.
 
 ## Counts for one renewal
 
@@ -75,6 +75,39 @@ microbenchmark is cache and TLB misses. The changes that gained most are therefo
 - **Below the resolution of a run** are the thumbprint from a key's encoding (1.2% of the profile before) and deterministic ECDSA in handshakes (2.3% to 1.7%). The earlier objection to the second was fault
   attacks. Those need two signatures of one message, and a handshake's message includes the server's random value.
 
+## All changes together
+
+On the Xeon, against a build of the same day with these changes reverted. The EPYC was not free for this comparison; the product of its rows above is about the same.
+
+| Workload | Reverted, µs | Now, µs | Ratio |
+|---|---|---|---|
+| Storm, 500/s each | 2,194, 2,201, 2,136 | 1,711, 1,690, 1,670 | 0.780, 0.768, 0.782 |
+| Pooled, 1,000/s each | 878, 813, 876 | 741, 702, 753 | 0.844, 0.864, 0.860 |
+
+**Pooled orders miss their target** of 0.65 of 72de1a0, at least at 1,300/s on the Xeon. In alternating runs with all changes of this release, all servers took 1,501, 1,454 and 1,469 µs against
+1,773, 1,724 and 1,758, which is 0.84. Frontends were at 0.72, and shards at 1.14. The 5,000/s of the target, where the cost of a Raft entry is shared more widely, were not run.
+
+## The loop's latency
+
+Both frontends alike, 2,000 pooled orders/s on the Xeon, alternating. The first row also lacks the other changes.
+
+| Input | p50, s | p99, s |
+|---|---|---|
+| The runtime's poller | 0.384, 0.376, 0.416 | 0.533, 0.512, 0.644 |
+| **Ticks of 10 ms** | 0.376, 0.384, 0.395 | 0.497, 0.517, 0.549 |
+| Ticks of 2.5 ms | 0.362, 0.358, 0.351 | 0.487, 0.492, 0.483 |
+
+I had argued that a tick between two frames is free. It costs about 25 ms, probably because DNS and validation responses wait for it too. No tick brings the p99 to 0.3 s: an order spends about 330 ms inside its
+five requests, most of it in calls that follow each other.
+
+In an earlier series beside a full test run, one run with ticks of 10 ms collapsed: half of the orders passed their timeout of 2 s, and their clients' new handshakes kept the cores full. Starving the cores
+for 2.5 s on purpose did the same to the poller and to the loop, twice each. Of 20,031 orders the poller delivered 4,146 and 5,058, and the loop 3,716 and 1,697, so the loop may be worse in that state.
+
+## The generator
+
+Its sockets are in the loop too, with ticks of 1 ms, and its code is on huge pages. At 900 renewals/s it took 1,397, 1,352 and 1,394 µs against 1,457, 1,432 and 1,507, with the same p50.
+The rest is flat: handshakes 21%, system calls 17%, CSRs 9%, request signatures 8%, verification 7% and JSON 6%.
+
 ## Not built
 
 | Option | Why not |
@@ -84,3 +117,4 @@ microbenchmark is cache and TLB misses. The changes that gained most are therefo
 | Recognizers for the usual http-01 response, JWS and newOrder payload, and an own decoder of HTTP/2 header blocks | The libraries' parts have 1.3, 1.4, 0.8 and 1.4% of the profile, and each would be a second parser of hostile input. [fast-path-review.md](fast-path-review.md) removed three of them for that reason. |
 | UDP segmentation offload | `sendmmsg` has 1%, and only names of equal length would gain. |
 | Answering a challenge without reading its authorization | That read is the fix of [challenge-returned-to-pending.md](challenge-returned-to-pending.md). |
+| The account key check during the CAA lookups, and a challenge's read during its rate limit check | Each would save one call of 12 to 20 ms and no CPU time. A job could then store its start before a check that must leave the order unchanged. |
