@@ -50,7 +50,7 @@ One core of an idle AMD EPYC (Zen 3), medians of 3 runs in µs, which differed b
 
 I had expected 30% for P-256 from the number of instructions, and it is 15%. The likely cause is the latency of the carry chains, since a doubling has only two independent multiplications at a time. That was not measured.
 
-Weighted by the first table, a renewal's verifications take about 175 µs with ADX and 235 µs with the libraries, against the limit of 85. The times of small tables in that sum are scaled from their products.
+Weighted by the first table, a renewal's verifications take about 170 µs with ADX and 230 µs with the libraries, against the limit of 85. The times of small tables in that sum are scaled from their products.
 In a frontend on a busy Xeon, at 750 to 900 renewals/s, verification was 20% of the profile with ADX (286 µs), and 14% with IFMA (184 µs). Before, it was 20% of a frontend that took 2,290 µs at 250 renewals/s. Those are single runs,
 between which other changes landed. The run of the whole cluster that should have isolated ADX exceeded its time limit.
 
