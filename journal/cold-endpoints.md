@@ -25,7 +25,7 @@ I first profiled a population of 300,000, whose 15 batch files were all indexed 
 
 ## Batching revocations
 
-[Pipelined rounds](sequencer-rounds.md) cut the sequencer's Raft linger to 2 ms. Each revocation then became its own entry, which doubled its cost. A fixed interval of 50 ms cost about the same as the
+[Pipelined rounds](pipelined-rounds.md) cut the sequencer's Raft linger to 2 ms. Each revocation then became its own entry, which doubled its cost. A fixed interval of 50 ms cost about the same as the
 chosen rule, but would limit a client that revokes one certificate at a time to 20 a second. So the wait is 10 ms for each revocation of the previous batch, up to 50 ms.
 
 ## Results

@@ -85,5 +85,5 @@ Counted over 7,151 certificates of the renewal storm, with 1.8 names each. A bat
 | `GetIssuance` | 0, from about 1 | |
 | Readers: `GetStatus`, `Prove` | 2.1, 1.0 | From 5.1 |
 
-Only a lease on a new order's authorizations could remove the first two. It would save about 2% of a renewal, and delay each client that changes its frontend. It was not built.
-Failed validations still write to every shard. At 8 shards that is 0.16 commands for each certificate, about 0.2% of its cost, and the [alternative](rate-limits-in-shards.md#cost) loses counts.
+Only a lease on a new order's authorizations could remove the first two. It would save an estimated 2% of a renewal, and delay each client that changes its frontend. It was not built.
+Failed validations still write to every shard. At 8 shards that is 0.16 commands for each certificate, an estimated 0.2% of its cost, and the [alternative](rate-limits-in-shards.md#cost) loses counts.
