@@ -27,6 +27,7 @@ A round then costs 3 Raft entries with any number of shards; before, 8 shards co
 - **A bug that only real processes showed.** The first rule for the interval was a token bucket that repaid its debt in the next slot. But the entries of an interval arrive just after the next slot has
   begun, so it divided them by the wrong duration, and at 800/s slots alternated between 50 and 500 ms. The p99 was 0.90 s, against 0.64 s before. My unit test had attributed the entries without that lag.
   The interval now comes from the rate of entries, without feedback. As a plain moving average that rate started too low: the log alone, offered 4,000/s from idle, had a median of 0.07 s but a p99 of 0.36 s. It now rises at once.
+  My first repair still divided the first entries by the idle time before them, which only a trace of the slots showed.
 - Raft's linger of 2 ms for each command of the last entry delayed the seal behind 8 runs by 10 ms. The sequencer's is now at most 2 ms.
 
 ## Standby mirrors
@@ -68,6 +69,20 @@ Each cluster had 16 cores. The earlier one shared the machine with a second clus
 So 3.6 times as many rounds cost about the same, and **both targets for the p99 are missed**. The log now adds 0.07 s to the median order. The other 0.28 s are calls that follow each other, each aligned with
 the frontends' [batch period](batch-period.md) of 20 ms. At 1,200 orders/s the mean request took 51 ms for newOrder, 17 for the authorization, 88 for the challenge, 13 for the download, and about 78 for the part of finalize
 outside the log. No interval of rounds can reach 0.3 s with that period.
+
+### Each change by itself
+`mtca-sim log-bench --rate 4000` with 8 shards, on 3 cores of a busy machine, with one change undone in each row. Three alternating runs; CPU time is in us per entry.
+
+| Variant | Median, ms | Sequencer | Mirrors | Readers |
+|---|---|---|---|---|
+| **All changes** | 70, 69, 68 | 68, 70, 69 | 51, 50, 49 | 23, 26, 24 |
+| No standby mirrors | 69, 70, 68 | 73, 76, 76 | 68, 62, 62 | 24, 25, 24 |
+| Two subtrees | 83, 70, 72 | 86, 78, 73 | 64, 58, 58 | 28, 24, 24 |
+| A run every 50 ms, not scheduled | 80, 77, 75 | 89, 90, 86 | 55, 54, 53 | 28, 28, 26 |
+| 800 entries for each round, instead of 400 | 116, 105, 109 | 52, 51, 50 | 36, 36, 36 | 18, 18, 17 |
+
+Each of the first three saves about 20 us. Rounds of 800 entries would save another 40 us, 2% of a renewal, and add 40 ms to the median; `entriesPerRound` sets that. Overlap changes nothing on a local network.
+In the simulation, with mirrors 100 ms away, it gives at least 21 rounds in 3 s instead of 14.
 
 ### Distant mirrors
 In a trace with mirrors 80 ms away a round took 185 ms, and one began every 115 ms, while slots lasted 60 ms. So half of the slots had no seal, and their entries waited for two timers again. A slot now lasts at least as long as a

@@ -24,24 +24,25 @@ type roundBudget struct {
 	credit      float64 // in entries, up to maxEntryCredit
 	entryRate   float64 // per second; it rises at once, and falls over about one longest slot
 	slotTime    time.Duration
-	// priorSeconds is the length of the slot that ended at slotTime. The runs that arrive at slotTime have its entries.
-	priorSeconds float64
-	entryCount   uint64 // since slotTime
+	// lastIntervals are the last two results of startSlot. The runs that arrive at slotTime have the entries of the earlier one.
+	lastIntervals [2]time.Duration
+	entryCount    uint64 // since slotTime
 }
 
 // startSlot returns the length of a slot that starts at now.
 func (b *roundBudget) startSlot(now time.Duration) time.Duration {
 	maxSeconds, elapsedSeconds := (maxIntervalFactor * b.minInterval).Seconds(), (now - b.slotTime).Seconds()
 	averageRate := (b.entryRate*maxSeconds + float64(b.entryCount)) / (maxSeconds + elapsedSeconds)
-	b.entryRate = max(averageRate, float64(b.entryCount)/max(elapsedSeconds, b.priorSeconds, b.minInterval.Seconds()))
-	b.priorSeconds = elapsedSeconds
+	b.entryRate = max(averageRate, float64(b.entryCount)/max(elapsedSeconds, b.lastIntervals[0].Seconds(), b.minInterval.Seconds()))
 	b.credit = max(min(b.credit+creditPerSlot*elapsedSeconds/maxSeconds, maxEntryCredit)-float64(b.entryCount), 0)
 	b.slotTime, b.entryCount = now, 0
-	if b.credit >= 1 {
-		return b.minInterval
+	interval := b.minInterval
+	if b.credit < 1 {
+		roundRate := 1/maxSeconds + b.entryRate/entriesPerRound
+		interval = max(time.Duration(float64(time.Second)/roundRate), b.minInterval)
 	}
-	roundRate := 1/maxSeconds + b.entryRate/entriesPerRound
-	return max(time.Duration(float64(time.Second)/roundRate), b.minInterval)
+	b.lastIntervals = [2]time.Duration{b.lastIntervals[1], interval}
+	return interval
 }
 
 // runScheduler divides the leader's monotonic time into slots, each of which permits one seal.

@@ -85,3 +85,12 @@ func TestClientThatAwaitsEachCertificateGetsFourRoundsPerSecond(t *testing.T) {
 		t.Errorf("100s have %d rounds, expected 400", roundCount)
 	}
 }
+
+func TestFirstSlotsOfAnIdleLogFollowAStorm(t *testing.T) {
+	budget, now := roundBudget{minInterval: 50 * time.Millisecond}, time.Minute
+	now += budget.startSlot(now)
+	budget.entryCount = 5 * entriesPerRound
+	if interval := budget.startSlot(now); interval != budget.minInterval {
+		t.Errorf("the second slot lasts %v, expected %v", interval, budget.minInterval)
+	}
+}
