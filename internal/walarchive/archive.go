@@ -10,8 +10,8 @@
 // and may belong to a deposed leader or a cloned group. Archive.Append, Archive.ReadLog and SnapshotWriter explain
 // why that is harmless.
 //
-// All calls block. With a parallelism of at most 1 they start no goroutine and read no clock, and random values affect
-// neither sizes nor control flow, so a deterministic simulation can run them.
+// All calls block. With a parallelism of at most 1 they start no goroutine and read no clock, and random values do
+// not affect the control flow, so a deterministic simulation can run them.
 package walarchive
 
 import (

@@ -86,11 +86,11 @@ func (c *objectCipher) encryptInPlace(name string, buffer []byte) ([]byte, objec
 }
 
 func (c *objectCipher) encrypt(name string, plaintext []byte) []byte {
-	object, _ := c.encryptInPlace(name, append(newObjectBuffer(len(plaintext)), plaintext...))
+	object, _ := c.encryptInPlace(name, compressPieces([][]byte{plaintext}, 1))
 	return object
 }
 
-// decrypt overwrites object with the plaintext.
+// decrypt returns the decompressed content, and overwrites object.
 func (c *objectCipher) decrypt(name string, object []byte) ([]byte, objectTag, error) {
 	if err := CheckObject(object); err != nil {
 		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
@@ -103,6 +103,9 @@ func (c *objectCipher) decrypt(name string, object []byte) ([]byte, objectTag, e
 	ciphertext := object[headerSize : len(object)-checksumSize]
 	tag := objectTag(ciphertext[len(ciphertext)-tagSize:])
 	plaintext, err := c.newAEAD(name, header).Open(ciphertext[:0], zeroNonce, ciphertext, nil)
+	if err == nil {
+		plaintext, err = decompressContent(plaintext)
+	}
 	if err != nil {
 		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 	}

@@ -3,17 +3,18 @@ package walarchive
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 )
 
 func FuzzDecodeLogObject(f *testing.F) {
-	f.Add(encodeLogObject(objectTag{1}, makeBatch(EntryID{1, 2, 3}, 2, "leader"))[headerSize:])
+	f.Add(slices.Concat(encodeLogObject(objectTag{1}, makeBatch(EntryID{1, 2, 3}, 2, "leader"))...))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
 		object, err := decodeLogObject(plaintext)
 		if err != nil {
 			return
 		}
-		again, err := decodeLogObject(encodeLogObject(object.previousTag, object.Batch)[headerSize:])
+		again, err := decodeLogObject(slices.Concat(encodeLogObject(object.previousTag, object.Batch)...))
 		if err != nil || !reflect.DeepEqual(again.Batch, object.Batch) || again.previousTag != object.previousTag {
 			t.Errorf("%+v is decoded again as %+v, %v", object, again, err)
 		}

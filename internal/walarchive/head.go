@@ -109,7 +109,7 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 		previousTag = head.tag
 	}
 	name := a.formatHeadName(next)
-	data, tag := a.cipher.encryptInPlace(name, encodeLogObject(previousTag, batch))
+	data, tag := a.cipher.encryptInPlace(name, compressPieces(encodeLogObject(previousTag, batch), a.parallelism))
 	next.tag = tag
 	var newest [2]string
 	names, incarnation, err := a.createLogObject(ctx, head.Incarnation, name, data, len(newest))

@@ -2,7 +2,6 @@ package walarchive
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 )
@@ -44,13 +43,9 @@ func (o *logObject) follows(previous *logObject) bool {
 	return o.previousTag == previous.tag && o.Previous == previous.Last
 }
 
-// encodeLogObject returns a buffer for encryptInPlace.
-func encodeLogObject(previousTag objectTag, batch Batch) []byte {
-	size := tagSize + 7*binary.MaxVarintLen64
-	for _, entry := range batch.Entries {
-		size += 2*binary.MaxVarintLen64 + len(entry.Data)
-	}
-	buffer := append(newObjectBuffer(size), previousTag[:]...)
+// encodeLogObject returns the pieces of the content, which alias the entries.
+func encodeLogObject(previousTag objectTag, batch Batch) [][]byte {
+	buffer := previousTag[:]
 	for _, id := range []EntryID{batch.Previous, batch.Last} {
 		buffer = appendNumbers(buffer, id.Term, id.Index, uint64(id.Checksum))
 	}
@@ -58,11 +53,11 @@ func encodeLogObject(previousTag objectTag, batch Batch) []byte {
 	if batch.IsSuspended {
 		flags = 1
 	}
-	buffer = appendNumbers(buffer, flags)
+	pieces := [][]byte{appendNumbers(buffer, flags)}
 	for _, entry := range batch.Entries {
-		buffer = appendBytes(appendNumbers(buffer, entry.Term), entry.Data)
+		pieces = append(pieces, appendNumbers(nil, entry.Term, uint64(len(entry.Data))), entry.Data)
 	}
-	return buffer
+	return pieces
 }
 
 func decodeLogObject(plaintext []byte) (*logObject, error) {
