@@ -58,6 +58,29 @@ so a batch of 4 MiB had one entry, and nothing was batched at all.
 
 The scrub read up to 4 MB a second in each group, whatever its load. That was 12% of the shards' CPU time in a profile of 8 shards. It now reads 256 KiB/s, or what a cycle of 3 days needs. That gain was not measured by itself.
 
+## Compression
+
+With the new RPC transport and pipelined rounds, the log still took 413,000 entries/s. These variants of 1d5c5cc alternated in one session, each by itself:
+
+| Variant | Run 1 | Run 2 | Run 3 | On a tmpfs, one run | Node, µs per entry |
+|---|---|---|---|---|---|
+| Unchanged | 406,866 | 412,822 | 413,470 | 468,306 | 0.66 to 0.75 |
+| Encrypt chunks of 1 MiB in parallel | 443,821 | 408,667 | 416,143 | | 0.61 to 0.67 |
+| No snapshot during the run | 431,936 | 422,197 | 407,231 | | 0.59 to 0.68 |
+| **Compress blocks of 256 KiB with S2, in parallel** | 467,100 | 452,545 | 445,712 | 525,992 | 0.24 to 0.26 |
+| `wal_archives = []` | 491,845 | 522,371 | 513,542 | | |
+
+**Two more wrong guesses:** parallel encryption and fewer snapshots gain nothing beyond the noise. Compression gains 10%, and a tmpfs 13 to 16%, so the bytes on the one disk, which all 11 nodes share here, matter
+more than the leader's CPU time. **The target of 500,000 stays missed** on that disk, by 10%; without the archive it is barely met. An archive on its own disk, as a deployment has, was not measured.
+Compressing the Raft entries themselves would cut the three Raft logs too, and is the next thing to try.
+
+The store now sees compressed sizes. An observer of the store who also places orders could in principle learn from them whether a guessed text occurs in a neighboring command. Commands contain contacts, but no private keys.
+
+## The budget of a certificate
+
+The node's 32 µs are 1.5% of the 2,150 µs that a renewal now costs, and the leaders' side of an append is about 1.5% of the shards' time. The limit is 5%. We did not repeat the comparison of whole storms with
+and without the archive, because its noise exceeds that limit.
+
 ## Several appends in flight
 
 | Option | Outcome |
