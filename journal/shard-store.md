@@ -90,7 +90,15 @@ The first run of the last two rows waited for the host's processors. Of the 394 
 
 `BenchmarkStorm` gives one replica its orders over 6 days and renews all of them, with two of the leader's reads. Its records have no keys and no evidence. One run each, on 4 busy cores:
 
-STORMTABLE
+| Sites | CPU per renewal, µs | MiB before the storm | Peak MiB | Restart after the storm, s |
+|---|---|---|---|---|
+| 500,000 | 52 | 144 | 442 | 0.9 |
+| 4 million | 72 | 241 | 799 | 2.0 |
+| 20 million, before the faster loading | 91 | 455 | 1,377 | 18.2, with a cluster on the same cores |
+| 20 million | 97 | 464 | 1,427 | 7.1 |
+
+So half of 40 million fits, but **the cost is not independent of the size.** The two reads grow from 11 to 38 µs as their blocks and index blocks leave the cache, and probing the index's tables from 3 to 9.
+That suggests 40 to 60 µs more for three replicas at 40 million: about 1.15 times a shard's time, and 1.03 times a renewal's. No cluster of that size was measured.
 
 A cold page cache changed nothing measurable with a million certificates at 800/s: 504 and 527 µs against 453 and 550, and a p99 of 5.3 and 5.2 s against 6.4 and 5.5. The host may have cached that disk.
 
