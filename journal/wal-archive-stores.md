@@ -83,3 +83,9 @@ The repair of an empty or corrupt archive often takes less than a status poll, s
 
 A snapshot omits the segments of `mtca dev --initial-log`, which can have hundreds of gigabytes, and the import links them again. That was not enough: an empty replica must
 load the group's first state before it replays anything, and linked the log only after a peer had reported it pruned. With all replicas empty, none started. It now links after any failed copy.
+
+## A bucket whose content is replaced
+
+The bucket's fault test failed once: its objects were replaced by those of another CA between two calls of a leader. A bucket has no incarnation, so the next append succeeded, and was the newest object. The leader took the
+archive for a corrupt one of its own, and started a generation there. No design prevents that one create. An append that finds an unexpected neighbor now reads it, and deletes its own object if the neighbor is foreign.
+A snapshot that is being uploaded at the moment of such a replacement is not covered.

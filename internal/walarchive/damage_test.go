@@ -261,3 +261,23 @@ func TestScrubberDelayLimitsItsRate(t *testing.T) {
 		t.Errorf("the delay after one part is %v, expected 4s", delay)
 	}
 }
+
+// A bucket has no incarnation, so a leader may learn of the replacement only from its append.
+func TestAppendLeavesTheArchiveOfAnotherCAUnchanged(t *testing.T) {
+	for _, foreignGeneration := range []uint64{1, 9} {
+		store := NewMemoryStore()
+		archive := newTestArchive(t, store, 1)
+		appendObjects(t, archive, 5, 2)
+		head := testutil.Must(archive.FindHead(t.Context()))
+		for _, name := range store.ListNames() {
+			testutil.RequireNoError(t, store.Delete(t.Context(), name))
+		}
+		foreign := testutil.Must(New(Options{Store: store, Group: "group", Key: make([]byte, KeySize), CA: "another CA"}))
+		testutil.Must(foreign.Append(t.Context(), testutil.Must(foreign.FindHead(t.Context())), foreignGeneration, Batch{}))
+		expected := store.ListNames()
+		_, err := archive.Append(t.Context(), head, head.Generation, makeBatch(head.Last, 1, "leader"))
+		if names := store.ListNames(); !errors.Is(err, ErrForeign) || !slices.Equal(names, expected) {
+			t.Errorf("the error is %v and the objects are %q, expected ErrForeign and %q", err, names, expected)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package walarchive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Head describes the newest object of the log. It is comparable.
@@ -96,7 +98,7 @@ func checkNewest(name string, incarnation uint64, expectedName string, expectedI
 // The conditional create decides between two writers with the same head. It does not stop a writer whose name has been
 // pruned, whose generation has been closed, or whose store has been emptied. So Append then lists the newest two
 // objects, and succeeds only if they are the new object and, within a generation, head. It returns ErrHeadChanged if
-// another writer was first or the store has restarted, and ErrDamaged if head is missing. After any error the object
+// another writer was first or the store has restarted, ErrDamaged if head is missing, and ErrForeign. After any error the object
 // may exist.
 func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batch Batch) (Head, error) {
 	if err := checkBatch(head, generation, batch); err != nil {
@@ -117,13 +119,27 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 		return Head{}, classifyCreateError(name, err)
 	}
 	copy(newest[:], names)
-	if err := checkNewest(newest[0], incarnation, name, head.Incarnation); err != nil {
-		return Head{}, err
+	err = checkNewest(newest[0], incarnation, name, head.Incarnation)
+	if expected := a.formatHeadName(head); err == nil && generation == head.Generation && newest[1] != expected {
+		err = fmt.Errorf("%w: the predecessor of %s is %q, expected %s", ErrDamaged, name, newest[1], expected)
 	}
-	if expected := a.formatHeadName(head); generation == head.Generation && newest[1] != expected {
-		return Head{}, fmt.Errorf("%w: the predecessor of %s is %q, expected %s", ErrDamaged, name, newest[1], expected)
+	if err != nil {
+		return Head{}, cmp.Or(a.undoForeignAppend(ctx, name, names), err)
 	}
 	return next, nil
+}
+
+// undoForeignAppend deletes the object createdName, and returns ErrForeign, if the first other one of newestNames belongs to
+// another CA. As the head, that object would make the archive look like a corrupt one of this CA, which a leader replaces.
+func (a *Archive) undoForeignAppend(ctx context.Context, createdName string, newestNames []string) error {
+	index := slices.IndexFunc(newestNames, func(name string) bool { return name != createdName })
+	if index < 0 {
+		return nil
+	}
+	if _, _, err := a.readObject(ctx, newestNames[index]); errors.Is(err, ErrForeign) {
+		return errors.Join(err, a.store.Delete(ctx, createdName))
+	}
+	return nil
 }
 
 // createLogObject creates an object, and then lists the newest ones.
