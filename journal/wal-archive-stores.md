@@ -89,3 +89,6 @@ load the group's first state before it replays anything, and linked the log only
 The bucket's fault test failed once: its objects were replaced by those of another CA between two calls of a leader. A bucket has no incarnation, so the next append succeeded, and was the newest object. The leader took the
 archive for a corrupt one of its own, and started a generation there. No design prevents that one create. An append that finds an unexpected neighbor now reads it, and deletes its own object if the neighbor is foreign.
 A snapshot that is being uploaded at the moment of such a replacement is not covered.
+
+The same timing then failed the test for an emptied bucket, which the append reported only as corrupt. Its error now says whether the log is empty or old. Reading that code also showed that the scrub's cursor
+followed the head of a busy group and never returned to the older objects. It now starts again whenever it reaches the head.

@@ -281,3 +281,32 @@ func TestAppendLeavesTheArchiveOfAnotherCAUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendNamesAnEmptiedOrOldBucket(t *testing.T) {
+	for keptCount, expected := range []string{"is empty", "is old"} {
+		store := NewMemoryStore()
+		archive := newTestArchive(t, store, 1)
+		head := appendObjects(t, archive, 1, 3)
+		for _, name := range listNames(store, "log")[:3-keptCount] {
+			testutil.RequireNoError(t, store.Delete(t.Context(), name))
+		}
+		_, err := archive.Append(t.Context(), head, 1, makeBatch(head.Last, 1, "leader"))
+		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected ErrDamaged with %q", err, expected)
+		}
+	}
+}
+
+func TestScrubberRepeatsALogThatGrowsBetweenAllSteps(t *testing.T) {
+	store := createCompleteArchive(t)
+	archive := newTestArchive(t, store, 1)
+	scrubber := archive.NewScrubber()
+	testutil.RequireNoError(t, scrubber.Step(t.Context()))
+	testutil.RequireNoError(t, store.Delete(t.Context(), listNames(store, "log")[3]))
+	var err error
+	for step := 0; err == nil && step < 10; step++ {
+		appendObjects(t, archive, 1, 1)
+		err = scrubber.Step(t.Context())
+	}
+	requireErrorIs(t, err, ErrDamaged)
+}

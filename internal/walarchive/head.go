@@ -121,7 +121,11 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 	copy(newest[:], names)
 	err = checkNewest(newest[0], incarnation, name, head.Incarnation)
 	if expected := a.formatHeadName(head); err == nil && generation == head.Generation && newest[1] != expected {
-		err = fmt.Errorf("%w: the predecessor of %s is %q, expected %s", ErrDamaged, name, newest[1], expected)
+		cause := "is old or has lost objects"
+		if newest[1] == "" {
+			cause = "is empty but for the new object"
+		}
+		err = fmt.Errorf("%w: its log %s: the predecessor of %s is %q, expected %s", ErrDamaged, cause, name, newest[1], expected)
 	}
 	if err != nil {
 		return Head{}, cmp.Or(a.undoForeignAppend(ctx, name, names), err)

@@ -152,5 +152,8 @@ func (s *Scrubber) verifyLog(ctx context.Context, head Head) error {
 	}
 	s.lastObject = objects[len(objects)-1]
 	s.lastObject.Entries = nil
+	if s.lastObject.Last.Index >= head.Last.Index {
+		s.lastObject = nil // Otherwise the cursor would follow the head of a busy group, and never return.
+	}
 	return nil
 }
