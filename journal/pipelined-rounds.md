@@ -67,8 +67,8 @@ Each cluster had 16 cores. The earlier one shared the machine with a second clus
 | 3 million entries offered in 1 s: entries/s | 455,000, 447,000, 396,000 | 434,000, 409,000, 430,000 |
 
 So 3.6 times as many rounds cost about the same, and **both targets for the p99 are missed**. The log now adds 0.07 s to the median order. The other 0.28 s are calls that follow each other, each aligned with
-the frontends' [batch period](batch-period.md) of 20 ms. At 1,200 orders/s the mean request took 51 ms for newOrder, 17 for the authorization, 88 for the challenge, 13 for the download, and about 78 for the part of finalize
-outside the log. No interval of rounds can reach 0.3 s with that period.
+the frontends' [batch period](batch-period.md) of 10 or 20 ms; I did not record which of them that run had. At 1,200 orders/s the mean request took 51 ms for newOrder, 17 for the authorization, 88 for the challenge, 13 for the download, and about 78 for the part of finalize
+outside the log. So the rounds alone cannot reach 0.3 s.
 
 ### Each change by itself
 `mtca-sim log-bench --rate 4000` with 8 shards, on 3 cores of a busy machine, with one change undone in each row. Three alternating runs; CPU time is in us per entry.
@@ -93,7 +93,7 @@ This came after the table above.
 A mirror's signatures are a third of its CPU time. CIRCL signs in 0.32 ms instead of 0.58, which is 5 us per certificate at 4,000/s. That does not justify a second implementation for a private key.
 
 ## What the simulation found
-No violation by the new rounds in 3,400 seeds of all kinds. But new schedules reached three older cases. One of 900 archive seeds gave an order two leaves, because a shard that was rolled back
+No violation by the new rounds in 3,400 seeds of all kinds, nor in 1,650 more and 320 rollback seeds on the final code. But new schedules reached three older cases. One of 900 archive seeds gave an order two leaves, because a shard that was rolled back
 with its archive finalized orders before its history was checked. One rollback seed restored a backup without the record of some abandoned entries, which its stand-in for a reader took for a falling size. One of 80 rollback seeds with an archive halted: an override during a round, beside a reader that had been down during a move to the next log. The rule for
 [an empty reader](restore-without-halt-changed-a-landmark.md) had counted any reader without the current log. It now needs a reader without any log, as the manual says. A reader on a disk from
 before the move is thereby no longer noticed, like one on any other old disk.

@@ -56,5 +56,6 @@ The limit is 3 s. `mtca-sim chaos` with one shard at 500 orders/s, on 3 cores of
 
 The first four are the election timeout of 0.8 to 1.1 s, or the 1.2 s after which a caller gives up a silent peer. In the last case the leader went on sending heartbeats for 1.45 s, until Raft's own check of its quorum, which takes 8 to 16
 ticks. Its rejections at that moment restarted the callers' 1.2 s, and the followers' election timeout began only then. A leader now steps down after 11 ticks at most, and its pre-vote shortens the followers' timeout.
+The longest of three such gaps was then 2.49 s. That is mostly the bound falling, from about 3.1 s by the timers; none of this was measured at 80% of the capacity.
 
 Callers could stop sooner if a reply to an old call did not count as a sign of life. But a probe's answer is an empty frame that merges with replies, so they cannot tell; that needs a change of the protocol, for about 0.6 s in this one case.
