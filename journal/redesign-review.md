@@ -19,7 +19,7 @@ All four are fixed. The runs below, one each on 3 cores of a busy machine, found
 | Run | Size | Faults |
 |---|---|---|
 | Recorded: 72de1a0 upgraded under load, with SIGKILL during the first starts | 107,131, 181,313 and 236,743 requests | 21; 58 and 69 with two at once |
-| Recorded: two faults at once, and a move to the next log | 145,006 requests | 64 |
+| Recorded: two faults at once, and a move to the next log | 145,006 and 199,499 requests | 64 and 63 |
 | `mtca-sim chaos --storm-mix` with power losses, full disks and flipped bits | 9,249 certificates | 13 |
 | The same on 200,000 certificates that the second release wrote, all renewals, with distant mirrors, across a segment boundary | 70,948 certificates | 17 |
 | `mirror-backlog` and `sequencer-backlog`, for correctness only | 6,707 and 5,162 certificates | 2 each |
