@@ -61,7 +61,16 @@ func TestPopulationOfAClusterFileIsRenewed(t *testing.T) {
 	}
 
 	writeText(t, clusterPath, formatTestClusterFile(basePort))
-	directory := createPopulation(t, 500, "--cluster", clusterPath)
+	directory := createPopulation(t, 500, "--cluster", clusterPath, "--plan")
+	for _, group := range []string{"shard-1", "sequencer"} {
+		runProgram(t, "", simulator, "populate", "--out", directory, "--groups", group)
+	}
+	for group, expected := range map[string]string{"shard-1": "is not empty", "shard-2": "unknown"} {
+		output, err = exec.Command(simulator, "populate", "--out", directory, "--groups", group).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), expected) {
+			t.Errorf("populate of %s ended with %v, expected %q:\n%s", group, err, expected, output)
+		}
+	}
 	endpoints := testutil.Must(devcluster.DescribeCluster(testutil.Must(config.LoadCluster(filepath.Join(directory, provision.RecordFile))), directory, program))
 	for _, node := range endpoints.Nodes {
 		process := testutil.Must(devcluster.StartProcess(node.Command, node.LogFile))

@@ -229,6 +229,7 @@ func TestPopulationEqualsRealIssuance(t *testing.T) {
 	job := &populate.Job{Population: population, Endpoints: testutil.Must(devcluster.Provision(devcluster.Options{
 		Directory: cluster.Directory, BasePort: cluster.BasePort, ShardCount: 1, HTTP01Port: cluster.HTTP01Port, LandmarkInterval: time.Hour,
 	}))}
+	job.Groups = populate.ListGroups(job.Endpoints)
 	testutil.RequireNoError(t, job.Run(t.Context()))
 	cluster.Restart()
 	actual := populated.describeCluster(t, cluster)

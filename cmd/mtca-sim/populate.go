@@ -21,11 +21,13 @@ import (
 const maxUploadTime = 100 * time.Microsecond
 
 type populateCommand struct {
-	Out          string `required:"" placeholder:"DIR" help:"Directory of the new cluster. It must be empty or missing."`
-	Size         uint32 `required:"" placeholder:"N" help:"Number of certificates."`
-	Shards       int    `xor:"topology" help:"Number of shards. Default: 2."`
-	Cluster      string `xor:"topology" placeholder:"FILE" help:"Create the nodes of this cluster file, as \"mtca init\" does, instead of those of \"mtca dev\". They are not started."`
-	Seed         uint64 `default:"1" help:"Determines the names, the account keys and the order of the renewals."`
+	Out          string   `required:"" placeholder:"DIR" help:"Directory of the new cluster. Without --groups, it must be empty or missing."`
+	Size         uint32   `required:"" xor:"size" placeholder:"N" help:"Number of certificates."`
+	Shards       int      `xor:"topology" help:"Number of shards. Default: 2."`
+	Cluster      string   `xor:"topology" placeholder:"FILE" help:"Create the nodes of this cluster file, as \"mtca init\" does, instead of those of \"mtca dev\". They are not started."`
+	Plan         bool     `help:"With --cluster: write only the keys, the settings and population.json, for --groups."`
+	Groups       []string `required:"" xor:"size,topology" placeholder:"GROUP" help:"Fill these Raft groups, such as shard-2, in a copy of the output of --plan. Readers and mirrors go with sequencer."`
+	Seed         uint64   `default:"1" help:"Determines the names, the account keys and the order of the renewals."`
 	clusterFlags `group:"First start"`
 }
 
@@ -40,6 +42,12 @@ Example:
 }
 
 func (c *populateCommand) Run(ctx context.Context) error {
+	if c.Plan && c.Cluster == "" {
+		return errors.New("--plan needs --cluster")
+	}
+	if len(c.Groups) > 0 {
+		return c.fillPlannedGroups(ctx)
+	}
 	if files, _ := os.ReadDir(c.Out); len(files) > 0 {
 		return fmt.Errorf("--out %s is not empty", c.Out)
 	}
@@ -57,24 +65,52 @@ func (c *populateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tuneGarbageCollector()
 	job := &populate.Job{Population: population, Endpoints: endpoints}
-	if err := runWithProgress(uint64(c.Size), &job.DoneCount, func() error { return job.Run(ctx) }); err != nil {
-		return fmt.Errorf("%s is incomplete: %w", c.Out, err)
+	if c.Plan {
+		return errors.Join(job.Run(ctx), population.Write(directory))
 	}
-	fillTime := time.Since(startTime)
+	job.Groups = populate.ListGroups(endpoints)
+	if err := c.runJob(ctx, job); err != nil {
+		return err
+	}
 	if c.Cluster != "" {
-		fmt.Printf("Stored %d certificates in %.1f s.\n", c.Size, fillTime.Seconds())
 		return population.Write(directory)
 	}
+	startTime = time.Now()
 	fmt.Fprintln(os.Stderr, "Starting the cluster, which fills its WAL archive")
 	cluster, err := devcluster.StartChildCommand(ctx, []string{program}, devcluster.StartTimeout+time.Duration(c.Size)*maxUploadTime, directory, c.listDevFlags()...)
 	if err != nil {
 		return err
 	}
 	cluster.Stop()
-	fmt.Printf("Stored %d certificates in %.1f s. The first start took %.1f s.\n", c.Size, fillTime.Seconds(), (time.Since(startTime) - fillTime).Seconds())
+	fmt.Printf("The first start took %.1f s.\n", time.Since(startTime).Seconds())
 	return population.Write(directory)
+}
+
+func (c *populateCommand) runJob(ctx context.Context, job *populate.Job) error {
+	tuneGarbageCollector()
+	startTime := time.Now()
+	if err := runWithProgress(uint64(job.Population.Size), &job.DoneCount, func() error { return job.Run(ctx) }); err != nil {
+		return fmt.Errorf("%s is incomplete: %w", c.Out, err)
+	}
+	fmt.Printf("Stored %d certificates in %.1f s.\n", job.Population.Size, time.Since(startTime).Seconds())
+	return nil
+}
+
+func (c *populateCommand) fillPlannedGroups(ctx context.Context) error {
+	population, err := load.ReadPopulation(c.Out, time.Now())
+	if err != nil {
+		return err
+	}
+	cluster, err := config.LoadCluster(filepath.Join(c.Out, provision.RecordFile))
+	if err != nil {
+		return err
+	}
+	endpoints, err := devcluster.DescribeCluster(cluster, c.Out, "")
+	if err != nil {
+		return err
+	}
+	return c.runJob(ctx, &populate.Job{Population: population, Endpoints: endpoints, Groups: c.Groups})
 }
 
 func (c *populateCommand) provisionNodes(directory, program string, shardCount int) (*devcluster.Endpoints, error) {

@@ -1,15 +1,14 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/raftgroup"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
@@ -25,8 +24,8 @@ type Offline struct {
 	replica *raftgroup.OfflineReplica
 	// now is the time of the next command, and nextExpiry that of the next expiry command.
 	now, nextExpiry time.Time
-	// submittedCount is the number of entries that Commit has returned.
-	submittedCount uint64
+	// finalizedCount is the number of orders as of the last Commit.
+	finalizedCount uint64
 	command        []byte // the buffer in which applyCommand encodes
 }
 
@@ -120,20 +119,14 @@ func (o *Offline) AddRound(orders []*OfflineOrder) error {
 	return o.applyCommand(state.CommandCertified, &certified)
 }
 
-// Commit ends a Raft entry, and returns the run that the leader sends to the sequencer for it.
-func (o *Offline) Commit() (*sequencerapi.Run, error) {
-	if err := o.replica.CommitEntry(); err != nil {
-		return nil, err
+// Commit ends a Raft entry, in which the state machine must have finalized orderCount orders.
+func (o *Offline) Commit(orderCount int) error {
+	previous := o.finalizedCount
+	o.finalizedCount = o.state.GetLastStream().Next
+	if o.finalizedCount != previous+uint64(orderCount) {
+		return fmt.Errorf("the state machine finalized %d of %d orders", o.finalizedCount-previous, orderCount)
 	}
-	run := &sequencerapi.Run{Shard: o.config.Number, FirstSequence: o.submittedCount}
-	o.submittedCount = o.state.GetLastStream().Next
-	if err := state.ScanIssuances(o.buffer, run.Epoch, run.FirstSequence, o.submittedCount, func(issuance *shardapi.Issuance) bool {
-		run.Entries = append(run.Entries, sequencerapi.RunEntry{Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline})
-		return true
-	}); err != nil {
-		return nil, err
-	}
-	return run, nil
+	return o.replica.CommitEntry()
 }
 
 // Close makes the state durable.

@@ -82,7 +82,7 @@ func BenchmarkStorm(b *testing.B) {
 				serial++
 			}
 			testutil.RequireNoError(b, o.AddRound(orders))
-			testutil.Must(o.Commit())
+			testutil.RequireNoError(b, o.Commit(roundSize))
 		}
 	}
 	addRounds(getAgedTime, func(site int, now time.Time) *OfflineOrder { return makeSiteOrder(site, now, serial) })

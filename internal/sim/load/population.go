@@ -77,7 +77,7 @@ func ReadPopulation(directory string, now time.Time) (*Population, error) {
 	path := filepath.Join(directory, PopulationFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("--population is not the output of a finished \"mtca-sim populate\": %w", err)
+		return nil, fmt.Errorf("%s is not the output of a finished \"mtca-sim populate\": %w", directory, err)
 	}
 	p, err := parsePopulation(text)
 	if err != nil {
@@ -139,6 +139,7 @@ const (
 	purposeAccountID
 	purposeOrderID
 	purposePermutation
+	purposeCertificateKey
 )
 
 func (p *Population) deriveBytes(purpose byte, number uint64) [sha256.Size]byte {
@@ -181,6 +182,11 @@ func (p *Population) DescribeSite(index uint32) AgedSite {
 // ListIdentifiers returns the names of the site's certificate.
 func (s *AgedSite) ListIdentifiers() []acme.Identifier {
 	return makeOrderRequest(s.site.listNames(s.nameCount)).Identifiers
+}
+
+// DeriveKeySeed returns the seed of the key in the certificate of aged.
+func (p *Population) DeriveKeySeed(aged *AgedSite) [sha256.Size]byte {
+	return p.deriveBytes(purposeCertificateKey, aged.Serial.Index())
 }
 
 // DeriveOrderID returns the ID of the order of aged, whose account has the ID owner and whose first name is first.

@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -48,61 +50,86 @@ type Job struct {
 	Population *load.Population
 	// Endpoints describes a cluster that has never run.
 	Endpoints *devcluster.Endpoints
+	// Groups names the Raft groups to fill. Readers and mirrors go with the sequencer. What the groups have in common
+	// derives from Population, so separate jobs may fill them on separate machines.
+	Groups []string
 
-	// DoneCount is the number of certified sites. It may be read during Run.
+	// DoneCount is the number of sites that the first of Groups has stored. It may be read during Run.
 	DoneCount atomic.Uint64
 }
 
-// chunk is consecutive rounds. The shards apply it in parallel, and then the sequencer.
-type chunk struct {
-	rounds  []round
-	outputs []chan shardOutput // by shard; each gets one value
+// ListGroups returns the names of the Raft groups of endpoints.
+func ListGroups(endpoints *devcluster.Endpoints) (groups []string) {
+	for _, member := range endpoints.Nodes {
+		if member.Role == config.RoleShard || member.Role == config.RoleSequencer {
+			groups = append(groups, member.Group)
+		}
+	}
+	return slices.Compact(groups)
 }
 
-// shardOutput is what a shard sends to the sequencer for one chunk.
-type shardOutput struct {
-	run sequencerapi.Run
-}
-
-// listConfigFiles returns the node files of the nodes with role. Of a Raft group it lists only the first replica.
-func (j *Job) listConfigFiles(role config.Role) (paths []string) {
+// listFirstNodes returns the nodes with role. Of a Raft group it lists only the first replica.
+func (j *Job) listFirstNodes(role config.Role) (nodes []devcluster.Node) {
 	for index, member := range j.Endpoints.Nodes {
 		isLaterReplica := (role == config.RoleShard || role == config.RoleSequencer) && index > 0 && j.Endpoints.Nodes[index-1].Group == member.Group
 		if member.Role == role && !isLaterReplica {
-			paths = append(paths, member.ConfigFile)
+			nodes = append(nodes, member)
 		}
 	}
-	return paths
+	return nodes
 }
 
-// Run fills the data directories. After an error they must be deleted.
+// Run fills the data directories of Groups. After an error they must be deleted.
 func (j *Job) Run(ctx context.Context) error {
-	shardFiles, sequencerFile := j.listConfigFiles(config.RoleShard), j.listConfigFiles(config.RoleSequencer)[0]
-	j.Population.ShardCount = len(shardFiles)
+	shards := j.listFirstNodes(config.RoleShard)
+	replicas := append(shards, j.listFirstNodes(config.RoleSequencer)...)
+	j.Population.ShardCount = len(shards)
 	builder, err := j.newRequestBuilder()
-	if err != nil {
+	if err != nil || len(j.Groups) == 0 {
 		return err
 	}
-	queues := make([]chan *chunk, len(shardFiles)+1) // The last is the sequencer's.
-	for index := range queues {
-		queues[index] = make(chan *chunk, queuedChunkCount)
+	var selected []int // indexes in replicas, and so shard numbers
+	for _, group := range j.Groups {
+		index := slices.IndexFunc(replicas, func(replica devcluster.Node) bool { return replica.Group == group })
+		if index < 0 || slices.Contains(selected, index) {
+			return fmt.Errorf("the group %q is unknown or repeated, expected some of %v", group, ListGroups(j.Endpoints))
+		}
+		if files, _ := os.ReadDir(replicas[index].DataDirectory); len(files) > 0 {
+			return fmt.Errorf("%s is not empty", replicas[index].DataDirectory)
+		}
+		selected = append(selected, index)
 	}
 	stages, stageCtx := errgroup.WithContext(ctx)
-	stages.Go(func() error { return j.buildChunks(stageCtx, builder, queues) })
-	for number, path := range shardFiles {
+	queues := make([]chan []round, len(selected))
+	for position, index := range selected {
+		queues[position] = make(chan []round, queuedChunkCount)
+		chunks := j.receiveChunks(queues[position], position == 0)
 		stages.Go(func() error {
-			return node.PopulateShard(path, func(offline *shard.Offline) error { return j.fillShard(offline, uint16(number), queues[number]) })
+			if index == len(shards) {
+				return j.fillSequencer(replicas[index].ConfigFile, chunks)
+			}
+			return node.PopulateShard(replicas[index].ConfigFile, func(offline *shard.Offline) error { return j.fillShard(offline, uint16(index), chunks) })
 		})
 	}
-	stages.Go(func() error {
-		return node.PopulateSequencer(sequencerFile, j.listConfigFiles(config.RoleMirror), landmarkInterval, func(offline *sequencer.Offline) error {
-			return j.fillSequencer(stageCtx, offline, queues[len(shardFiles)])
-		})
-	})
+	stages.Go(func() error { return j.buildChunks(stageCtx, builder, queues) })
 	if err := stages.Wait(); err != nil {
 		return err
 	}
-	return j.linkOtherNodes(sequencerFile)
+	return j.linkOtherNodes(replicas[len(shards)])
+}
+
+// receiveChunks yields the values of queue, each of which is consecutive rounds.
+func (j *Job) receiveChunks(queue <-chan []round, isCounted bool) iter.Seq[[]round] {
+	return func(yield func([]round) bool) {
+		for rounds := range queue {
+			if !yield(rounds) {
+				return
+			}
+			if orders := rounds[len(rounds)-1].orders; isCounted {
+				j.DoneCount.Store(orders[len(orders)-1].Serial.Index() + 1)
+			}
+		}
+	}
 }
 
 // newRequestBuilder also completes Population from the first log entry.
@@ -110,7 +137,7 @@ func (j *Job) newRequestBuilder() (*requestBuilder, error) {
 	if err := j.Population.Check(); err != nil {
 		return nil, err
 	}
-	frontendFile := j.listConfigFiles(config.RoleFrontend)[0]
+	frontendFile := j.listFirstNodes(config.RoleFrontend)[0].ConfigFile
 	settings, settingsErr := config.LoadNode(frontendFile)
 	policy, policyErr := node.LoadIssuancePolicy(frontendFile)
 	if err := errors.Join(settingsErr, policyErr); err != nil {
@@ -130,7 +157,7 @@ func (j *Job) newRequestBuilder() (*requestBuilder, error) {
 }
 
 // buildChunks sends every chunk to each of queues, and closes them.
-func (j *Job) buildChunks(ctx context.Context, builder *requestBuilder, queues []chan *chunk) error {
+func (j *Job) buildChunks(ctx context.Context, builder *requestBuilder, queues []chan []round) error {
 	defer func() {
 		for _, queue := range queues {
 			close(queue)
@@ -138,15 +165,12 @@ func (j *Job) buildChunks(ctx context.Context, builder *requestBuilder, queues [
 	}()
 	chunkRoundCount := max(chunkSiteCount/j.Population.RoundSize, 1)
 	for first, end := uint32(0), j.Population.CountRounds(); first < end; first += chunkRoundCount {
-		built := &chunk{rounds: make([]round, min(chunkRoundCount, end-first))}
-		for range j.Population.ShardCount {
-			built.outputs = append(built.outputs, make(chan shardOutput, 1))
-		}
+		built := make([]round, min(chunkRoundCount, end-first))
 		var workers errgroup.Group
 		workers.SetLimit(runtime.GOMAXPROCS(0))
-		for offset := range built.rounds {
+		for offset := range built {
 			workers.Go(func() (err error) {
-				built.rounds[offset], err = builder.buildRound(first + uint32(offset))
+				built[offset], err = builder.buildRound(first + uint32(offset))
 				return err
 			})
 		}
@@ -164,13 +188,11 @@ func (j *Job) buildChunks(ctx context.Context, builder *requestBuilder, queues [
 	return nil
 }
 
-func (j *Job) fillShard(offline *shard.Offline, number uint16, queue <-chan *chunk) error {
-	for next := range queue {
-		output, err := applyChunk(offline, number, j.Population.ShardCount, next.rounds)
-		if err != nil {
+func (j *Job) fillShard(offline *shard.Offline, number uint16, chunks iter.Seq[[]round]) error {
+	for rounds := range chunks {
+		if err := applyChunk(offline, number, j.Population.ShardCount, rounds); err != nil {
 			return fmt.Errorf("shard %d: %w", number+1, err)
 		}
-		next.outputs[number] <- output
 	}
 	err := offline.AdvanceTime(time.Now())
 	for source := range uint16(j.Population.ShardCount) {
@@ -183,7 +205,7 @@ func (j *Job) fillShard(offline *shard.Offline, number uint16, queue <-chan *chu
 }
 
 // applyChunk applies the requests of rounds that go to the shard with number.
-func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []round) (output shardOutput, err error) {
+func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []round) (err error) {
 	var orders []*shard.OfflineOrder
 	uncommittedCount := 0
 	for index, round := range rounds {
@@ -204,80 +226,70 @@ func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []
 			}
 		}
 		if err = errors.Join(err, offline.AddRound(orders)); err != nil {
-			return output, err
+			return err
 		}
 		if uncommittedCount += len(orders); uncommittedCount < entrySiteCount && index < len(rounds)-1 {
 			continue
 		}
-		run, err := offline.Commit()
-		if err != nil {
-			return output, err
-		}
-		if len(run.Entries) != uncommittedCount {
-			return output, fmt.Errorf("the state machine finalized %d of %d orders", len(run.Entries), uncommittedCount)
-		}
-		if len(output.run.Entries) == 0 {
-			output.run = *run
-		} else {
-			output.run.Entries = append(output.run.Entries, run.Entries...)
+		if err := offline.Commit(uncommittedCount); err != nil {
+			return err
 		}
 		uncommittedCount = 0
 	}
-	return output, nil
+	return nil
 }
 
-func (j *Job) fillSequencer(ctx context.Context, offline *sequencer.Offline, queue <-chan *chunk) error {
-	for next := range queue {
-		runs := make([]sequencerapi.Run, len(next.outputs))
-		for number, outputs := range next.outputs {
-			select {
-			case output := <-outputs:
-				runs[number] = output.run
-			case <-ctx.Done():
-				return ctx.Err()
+func (j *Job) fillSequencer(configFile string, chunks iter.Seq[[]round]) error {
+	var mirrorFiles []string
+	for _, mirror := range j.listFirstNodes(config.RoleMirror) {
+		mirrorFiles = append(mirrorFiles, mirror.ConfigFile)
+	}
+	return node.PopulateSequencer(configFile, mirrorFiles, landmarkInterval, func(offline *sequencer.Offline) error {
+		nextSequences := make([]uint64, j.Population.ShardCount)
+		for rounds := range chunks {
+			submitted := make([]sequencer.OfflineRound, len(rounds))
+			for index, round := range rounds {
+				submitted[index] = buildRuns(round, nextSequences)
+			}
+			if err := offline.AddRounds(submitted); err != nil {
+				return fmt.Errorf("sequencer: %w", err)
 			}
 		}
-		rounds := make([]sequencer.OfflineRound, len(next.rounds))
-		for index, round := range next.rounds {
-			rounds[index] = interleaveRuns(round, runs)
-		}
-		if err := offline.AddRounds(rounds); err != nil {
-			return fmt.Errorf("sequencer: %w", err)
-		}
-		lastOrders := next.rounds[len(rounds)-1].orders
-		j.DoneCount.Store(lastOrders[len(lastOrders)-1].Serial.Index() + 1)
-	}
-	return offline.AllocateLandmark(slices.MinFunc([]time.Time{j.Population.End.Add(landmarkInterval), time.Now()}, time.Time.Compare))
+		return offline.AllocateLandmark(slices.MinFunc([]time.Time{j.Population.End.Add(landmarkInterval), time.Now()}, time.Time.Compare))
+	})
 }
 
-// interleaveRuns removes the entries of source from the start of each shard's run in pending, and returns them as runs in
-// the order of their serial numbers. With two shards a run has two entries on average, as at an ordinary rate.
-func interleaveRuns(source round, pending []sequencerapi.Run) sequencer.OfflineRound {
+// buildRuns returns the entries of source as runs in the order of their serial numbers, and advances nextSequences, which has
+// an element for each shard. With two shards a run has two entries on average, as at an ordinary rate.
+func buildRuns(source round, nextSequences []uint64) sequencer.OfflineRound {
 	result := sequencer.OfflineRound{Time: source.time}
 	for _, order := range source.orders {
-		from := &pending[order.Creation.Order.ID.Shard()]
-		if len(result.Runs) == 0 || result.Runs[len(result.Runs)-1].Shard != from.Shard {
-			result.Runs = append(result.Runs, sequencerapi.Run{Shard: from.Shard, FirstSequence: from.FirstSequence, Entries: from.Entries[:0]})
+		number, issuance := order.Creation.Order.ID.Shard(), &order.Finalization.Issuance
+		if len(result.Runs) == 0 || result.Runs[len(result.Runs)-1].Shard != number {
+			result.Runs = append(result.Runs, sequencerapi.Run{Shard: number, FirstSequence: nextSequences[number]})
 		}
 		last := &result.Runs[len(result.Runs)-1]
-		last.Entries = last.Entries[:len(last.Entries)+1]
-		from.FirstSequence, from.Entries = from.FirstSequence+1, from.Entries[1:]
+		last.Entries = append(last.Entries, sequencerapi.RunEntry{Entry: issuance.Entry, LeafHash: issuance.LeafHash, Deadline: source.time.Add(shardapi.CAALifetime).Unix()})
+		nextSequences[number]++
 	}
 	return result
 }
 
-// linkOtherNodes gives each node the data of the first replica of its group, or else that of the sequencer.
-func (j *Job) linkOtherNodes(sequencerFile string) error {
+// linkOtherNodes gives each replica of Groups the data of its group's first one, and readers and mirrors that of the sequencer.
+func (j *Job) linkOtherNodes(firstSequencer devcluster.Node) error {
 	sourceFiles := map[string]string{} // by group
-	readerSource := sequencerFile
+	readerSource := firstSequencer.ConfigFile
 	for _, member := range j.Endpoints.Nodes {
-		source := sequencerFile
-		if member.Role == config.RoleShard || member.Role == config.RoleSequencer {
+		source, isReplica := firstSequencer.ConfigFile, member.Role == config.RoleShard || member.Role == config.RoleSequencer
+		switch {
+		case isReplica && !slices.Contains(j.Groups, member.Group), !isReplica && !slices.Contains(j.Groups, firstSequencer.Group):
+			continue
+		case isReplica:
 			if source = sourceFiles[member.Group]; source == "" {
 				sourceFiles[member.Group] = member.ConfigFile
 				continue
 			}
-		} else if member.Role == config.RoleReader { // Only the first derives its summaries.
+		case member.Role == config.RoleReader: // Only the first derives its summaries.
 			source, readerSource = readerSource, member.ConfigFile
 		}
 		if err := node.CopyPopulatedData(member.ConfigFile, source, LinkTree); err != nil {

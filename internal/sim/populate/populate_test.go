@@ -18,9 +18,10 @@ func newJob(t testing.TB, size uint32, shardCount int) *Job {
 	population := load.NewPopulation(load.NewStormMix())
 	population.Size, population.RoundSize, population.End = size, RoundSize, time.Now().Add(-MinAge)
 	population.Start = population.End.Add(-Period)
-	return &Job{Population: population, Endpoints: testutil.Must(devcluster.Provision(devcluster.Options{
+	endpoints := testutil.Must(devcluster.Provision(devcluster.Options{
 		Directory: t.TempDir(), BasePort: 14000, ShardCount: shardCount, HTTP01Port: 5002, LandmarkInterval: time.Hour,
-	}))}
+	}))
+	return &Job{Population: population, Endpoints: endpoints, Groups: ListGroups(endpoints)}
 }
 
 // Of 5 shards, most have no order in the last round, and some have none at all.

@@ -98,7 +98,7 @@ func (b *requestBuilder) buildOrder(site *load.AgedSite, owner shardapi.AccountI
 	issuance := shardapi.Issuance{Order: order.ID, CAATime: site.Time.Unix()}
 	var evidenceErr error
 	issuance.CAAEvidence, evidenceErr = newEvidence(site, validation.MethodCAA).MarshalMsg(nil)
-	if issuance.PublicKeyInfo, err = b.keys.GeneratePublicKey(site.KeyType); err == nil {
+	if issuance.PublicKeyInfo, err = b.keys.DerivePublicKey(site.KeyType, b.population.DeriveKeySeed(site)); err == nil {
 		issuance.Entry, err = b.policy.BuildEntry(order.Profile, identifiers, issuance.PublicKeyInfo, site.Time)
 	}
 	issuance.LeafHash = mtc.HashLeaf(issuance.Entry)

@@ -61,9 +61,9 @@ func (f *Factory) GenerateKey(keyType Type) (crypto.Signer, error) {
 	return f.DeriveKey(keyType, drawSeed())
 }
 
-// GeneratePublicKey returns the SubjectPublicKeyInfo of a new key of keyType.
-func (f *Factory) GeneratePublicKey(keyType Type) ([]byte, error) {
-	key, err := f.GenerateKey(keyType)
+// DerivePublicKey returns the SubjectPublicKeyInfo of the result of DeriveKey.
+func (f *Factory) DerivePublicKey(keyType Type, seed [32]byte) ([]byte, error) {
+	key, err := f.DeriveKey(keyType, seed)
 	if err != nil {
 		return nil, err
 	}
