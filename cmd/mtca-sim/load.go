@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
@@ -25,9 +26,10 @@ type loadCommand struct {
 	load.Workload         `group:"Workload"`
 	observerFlags         `group:"Observer"`
 
-	reportFlags  `group:"Output"`
-	History      string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`
-	ProfileNodes string `group:"Output" placeholder:"DIR" help:"Write a CPU profile of the measurement for the generator and each node of --metrics."`
+	reportFlags    `group:"Output"`
+	History        string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`
+	CertificateOut string `group:"Output" placeholder:"FILE" help:"Write the first verified certificate, for \"mtca-sim clients\"."`
+	ProfileNodes   string `group:"Output" placeholder:"DIR" help:"Write a CPU profile of the measurement for the generator and each node of --metrics."`
 }
 
 func (loadCommand) Help() string {
@@ -82,6 +84,12 @@ func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err err
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, config.History.Close()) }()
+	}
+	if c.CertificateOut != "" {
+		var once sync.Once
+		var saveErr error
+		config.SaveCertificate = func(pem []byte) { once.Do(func() { saveErr = os.WriteFile(c.CertificateOut, pem, 0o644) }) }
+		defer func() { err = errors.Join(err, saveErr) }()
 	}
 	generator, err := load.New(config)
 	if err != nil {

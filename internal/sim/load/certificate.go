@@ -87,6 +87,9 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, computeBodyDigest(order, body)
 	}
 	g.recordCertificate(body, result)
+	if g.config.SaveCertificate != nil {
+		g.config.SaveCertificate(body)
+	}
 	return nil
 }
 

@@ -112,6 +112,8 @@ type Config struct {
 	ObserveOrder func(OrderResult)
 	// ProfileDirectory, if not empty, receives a CPU profile of each node and of the generator.
 	ProfileDirectory string
+	// SaveCertificate, if not nil, is called concurrently with each verified standalone certificate.
+	SaveCertificate func(pem []byte)
 	// Progress receives one line per second.
 	Progress io.Writer
 }

@@ -17,6 +17,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(writer, "orders\t%s\n", formatTally(r.Orders))
 	fmt.Fprintf(writer, "\t%.3f%% issued within %v; %d with reused authorizations; longest delivery gap %.2f s\n",
 		100*summary.WithinTarget, latencyTarget, r.ReusedAuthorizations, r.LongestGapSeconds)
+	r.writeMinutes(writer)
 	if len(r.Clients) > 1 {
 		for _, clientType := range slices.Sorted(maps.Keys(r.Clients)) {
 			writeTally(writer, "  "+string(clientType), *r.Clients[clientType])
@@ -71,6 +72,22 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	writeUsage(writer, GeneratorRole, summary.Roles[GeneratorRole])
 	return writer.Flush()
+}
+
+// writeMinutes prints the orders by the minute of their arrival, if the measurement has more than one.
+func (r *Report) writeMinutes(writer io.Writer) {
+	const minuteSeconds = 60
+	end := min(int(r.WarmUpSeconds+r.DurationSeconds), len(r.Timeline))
+	measured := r.Timeline[min(max(int(r.WarmUpSeconds), 0), max(end, 0)):max(end, 0)]
+	for first := 0; first < len(measured) && len(measured) > minuteSeconds; first += minuteSeconds {
+		orders := newTally()
+		for _, second := range measured[first:min(first+minuteSeconds, len(measured))] {
+			orders.addTally(second.Orders)
+		}
+		issued := orders.Outcomes[OutcomeIssued]
+		fmt.Fprintf(writer, "  minute %d\t%.3f%% within %v; %s\n", first/minuteSeconds+1,
+			100*divideOrZero(float64(issued-orders.Late), float64(issued+orders.CountMisses())), latencyTarget, formatTally(orders))
+	}
 }
 
 func writeUsage(writer io.Writer, label string, usage RoleUsage) {

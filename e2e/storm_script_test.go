@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// Each loopback address stands for one machine.
+func TestStormScriptRunsAndChecksAStorm(t *testing.T) {
+	t.Parallel()
+	directory, basePort := t.TempDir(), testutil.ReservePorts(t)
+	for _, program := range []string{"mtca", "mtca-sim"} {
+		testutil.RequireNoError(t, os.Symlink(testcluster.BuildProgram(t, program), filepath.Join(directory, program)))
+	}
+	roles := []string{
+		"source generator mirror", "source generator auditor mirror archive", "sequencer shard mirror frontend", "sequencer shard mirror frontend", "sequencer shard mirror reader",
+	}
+	var machines strings.Builder
+	for index, names := range roles {
+		fmt.Fprintf(&machines, "127.0.1.%d %s\n", index+1, names)
+	}
+	writeText(t, filepath.Join(directory, "machines"), machines.String())
+	runStep := func(arguments ...string) string {
+		outputs := make([]string, len(roles))
+		var group errgroup.Group
+		for index := range roles {
+			group.Go(func() error {
+				host := fmt.Sprint("127.0.1.", index+1)
+				output, err := exec.Command("../scripts/storm.py", append(arguments[:len(arguments):len(arguments)], "--programs", directory, "--shards=1",
+					"--machines", filepath.Join(directory, "machines"), "--host", host, "--directory", filepath.Join(directory, host), fmt.Sprint("--base-port=", basePort))...).CombinedOutput()
+				outputs[index] = string(output)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			t.Fatalf("%s ended with %v:\n%s", arguments[0], err, strings.Join(outputs, "\n"))
+		}
+		return strings.Join(outputs, "\n")
+	}
+	t.Cleanup(func() { runStep("stop") })
+
+	runStep("populate", "--size=1000")
+	runStep("fetch")
+	runStep("start")
+	startTime := time.Now().Add(5 * time.Second)
+	output := runStep("run", fmt.Sprint("--start-at=", startTime.Unix()), "--rate=10", "--warm-up=2", "--duration=5", "--kill=1:sequencer", "--restart-delay=1",
+		"--load-flag=--hang-fraction=0", "--load-flag=--order-timeout=20s")
+	output += runStep("report")
+	output += runStep("check", "--check-flag=--degraded="+startTime.Add(-time.Hour).Format(time.RFC3339)+"/"+startTime.Add(time.Hour).Format(time.RFC3339))
+	for _, expected := range []string{`Killed sequencer-\d`, `127\.0\.1\.5 .* reader`, `passed +ordered-leaves`, `passed +copies-agree .* 6 copies`} {
+		if !regexp.MustCompile(expected).MatchString(output) {
+			t.Errorf("the output does not match %q:\n%s", expected, output)
+		}
+	}
+}
