@@ -31,7 +31,7 @@ func startShard(t *testing.T, number uint16, sequencer rpc.Caller) rpc.Caller {
 		var err error
 		replica, err = shard.Start(shard.Config{
 			Raft:   raftgroup.Config{Loop: loop, FS: vfs.NewMem(), Directory: "raft", Group: "shard", ID: 1, Mux: mux, Logger: slog.New(slog.DiscardHandler)},
-			Number: number, Sequencer: sequencer, IssuanceRetention: shardapi.OrderRetention,
+			Number: number, Sequencers: []shard.Sequencer{{Caller: sequencer}}, IssuanceRetention: shardapi.OrderRetention,
 		})
 		started <- err
 	})

@@ -12,7 +12,7 @@ func (n *node) startShard() (*role, error) {
 		started, err = shard.Start(shard.Config{
 			Raft:              n.newRaftConfig(),
 			Number:            uint16(n.config.Member.ShardIndex),
-			Sequencer:         n.getSequencerCaller(),
+			Sequencers:        []shard.Sequencer{{Caller: n.getSequencerCaller()}},
 			IssuanceRetention: n.config.Cluster.ACME.GetEvidenceRetention(),
 		})
 	})

@@ -52,7 +52,7 @@ func startBenchmarkGroup(b *testing.B) *benchmarkGroup {
 				Loop: loops[i], FS: vfs.Default, Directory: b.TempDir(), Group: "shard", ID: uint64(i + 1), Peers: peers, Mux: mux,
 				Logger: slog.New(slog.NewTextHandler(b.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 			},
-			Sequencer: rpc.LocalCaller{Mux: sequencerMux, Role: rpc.RoleShard}, IssuanceRetention: testRetention,
+			Sequencers: []Sequencer{{Caller: rpc.LocalCaller{Mux: sequencerMux, Role: rpc.RoleShard}}}, IssuanceRetention: testRetention,
 		}
 		var err error
 		loops[i].Run(func() { shards[i], err = Start(config) })

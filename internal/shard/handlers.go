@@ -260,6 +260,8 @@ func (l *leader) checkIssuance(request *shardapi.FinalizeRequest) error {
 	switch issuance := &request.Issuance; {
 	case request.Stage != shardapi.FinalizationSequenced:
 		return nil
+	case request.CAIndex < 0 || request.CAIndex >= shardapi.MaxCACount:
+		return fmt.Errorf("%w: entry of order %v has the CA index %d, expected less than %d", rpc.ErrRejected, issuance.Order, request.CAIndex, shardapi.MaxCACount)
 	case mtc.HashLeaf(issuance.Entry) != issuance.LeafHash:
 		return fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, issuance.Order)
 	default:

@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 
@@ -20,8 +21,8 @@ const (
 
 var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with the sequencer's records", rpc.ErrUnavailable)
 
-// historyCheck asks the sequencer, once in each history of the Raft group, how far it has logged this shard's entries. It has
-// only what the shard has committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all
+// historyCheck asks the sequencer of every active CA, once in each history of the Raft group, how far it has logged this shard's
+// entries. It has only what the shard has committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all
 // their disks are old or empty.
 //
 // Until the result is committed the shard finalizes no order and submits no run, so neither position moves, and no order gets a
@@ -34,8 +35,11 @@ type historyCheck struct {
 	historyID uint64
 	inFlight  bool
 	hasFailed bool
-	logged    *sequencerapi.ShardPosition // nil until the sequencer has answered
+	logged    loggedPositions
 }
+
+// loggedPositions is indexed by CA. An element is nil until its sequencer has answered.
+type loggedPositions [shardapi.MaxCACount]*sequencerapi.ShardPosition
 
 // isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused.
 func (s *Shard) isHistoryChecked() bool {
@@ -67,9 +71,28 @@ func (s *Shard) checkHistory() error {
 	return errHistoryUnchecked
 }
 
-// describeLoss returns what the sequencer has of the shard's current or a later epoch and the shard lacks, or "".
-func (s *Shard) describeLoss(check *historyCheck) string {
-	switch own, logged, accounts := s.state.GetLastStream(), check.logged, check.logged.Accounts; {
+// describeLoss returns what a sequencer has of the shard's current or a later epoch and the shard lacks, or "".
+func (s *Shard) describeLoss(check *historyCheck) (loss string) {
+	for caIndex, logged := range check.logged {
+		if logged != nil && loss == "" {
+			loss = s.describeStreamLoss(s.state.GetOpenStream(caIndex), logged)
+		}
+	}
+	return loss
+}
+
+// findUnknownLostLog returns the number of a log that a sequencer has lost without the state's knowledge, or 0.
+func (s *Shard) findUnknownLostLog(positions *loggedPositions) uint16 {
+	for caIndex, known := range s.state.ListLostLogNumbers(len(s.config.Sequencers)) {
+		if logged := positions[caIndex]; logged != nil && logged.LostLogNumber > known {
+			return logged.LostLogNumber
+		}
+	}
+	return 0
+}
+
+func (s *Shard) describeStreamLoss(own state.Stream, logged *sequencerapi.ShardPosition) string {
+	switch accounts := logged.Accounts; {
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
@@ -90,21 +113,21 @@ func (s *Shard) CheckServing() string {
 		s.historyCheck = &historyCheck{historyID: id}
 	}
 	switch check := s.historyCheck; {
-	case check.inFlight:
-	case check.logged == nil:
-		s.fetchLoggedPosition(check)
-	case !isOverridden && s.describeLoss(check) == "" && check.logged.LostLogNumber > s.state.GetMetadata().LostLogNumber:
+	case !isOverridden && s.describeLoss(check) != "":
+		return s.describeLoss(check) + ", so " + raftgroup.OverrideAdvice
+	case !isOverridden && s.findUnknownLostLog(&check.logged) != 0:
 		return fmt.Sprintf("the sequencer has lost its records of log %d and cannot confirm that this shard has all changes of its accounts, so %s",
-			check.logged.LostLogNumber, raftgroup.OverrideAdvice)
+			s.findUnknownLostLog(&check.logged), raftgroup.OverrideAdvice)
+	case check.inFlight:
+	case len(s.listUnansweredCAs(check)) > 0:
+		s.fetchLoggedPositions(check)
 	case s.describeLoss(check) == "":
 		if s.leader != nil {
-			s.leader.completeHistoryCheck(id, check.logged)
+			s.leader.completeHistoryCheck(id, &check.logged)
 		}
 		return ""
-	case isOverridden:
-		s.skipUsedEpoch(check)
 	default:
-		return s.describeLoss(check) + ", so " + raftgroup.OverrideAdvice
+		s.skipUsedEpoch(check)
 	}
 	if !isOverridden && !s.isHistoryConfirmed() {
 		return "waiting for the sequencer or the WAL archive to confirm that the shard has lost no data"
@@ -112,48 +135,80 @@ func (s *Shard) CheckServing() string {
 	return ""
 }
 
-func (s *Shard) fetchLoggedPosition(check *historyCheck) {
-	check.inFlight = true
-	request := &sequencerapi.ShardRequest{Shard: s.config.Number}
-	sequencerapi.GetShardPosition.Go(s.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
-		s.loop.Post(func() {
-			// A halted sequencer refuses as an overloaded one does, and its archive may have been rolled back with the shard's.
-			if check.hasFailed = err != nil && !errors.Is(err, rpc.ErrOverloaded); err != nil {
-				s.loop.After(retryDelay, func() { check.inFlight = false })
-				return
-			}
-			check.inFlight, check.logged = false, logged
-		})
-	})
+// listUnansweredCAs returns the indexes of the active CAs whose position check lacks.
+func (s *Shard) listUnansweredCAs(check *historyCheck) (caIndexes []int) {
+	for caIndex, sequencer := range s.config.Sequencers {
+		if sequencer.Caller != nil && check.logged[caIndex] == nil {
+			caIndexes = append(caIndexes, caIndex)
+		}
+	}
+	return caIndexes
 }
 
-// pollLostLog records each log that the sequencer loses during a checked history, so that the next check passes.
-func (l *leader) pollLostLog() {
+func (s *Shard) fetchLoggedPositions(check *historyCheck) {
+	check.inFlight = true
+	caIndexes, request := s.listUnansweredCAs(check), &sequencerapi.ShardRequest{Shard: s.config.Number}
+	awaitedCount := len(caIndexes)
+	var failures error
+	for _, caIndex := range caIndexes {
+		sequencerapi.GetShardPosition.Go(s.config.Sequencers[caIndex].Caller, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
+			s.loop.Post(func() {
+				if failures = errors.Join(failures, err); err == nil {
+					check.logged[caIndex] = logged
+				}
+				if awaitedCount--; awaitedCount > 0 {
+					return
+				}
+				// A halted sequencer refuses as an overloaded one does, and its archive may have been rolled back with the shard's.
+				if check.hasFailed = failures != nil && !errors.Is(failures, rpc.ErrOverloaded); failures != nil {
+					s.loop.After(retryDelay, func() { check.inFlight = false })
+					return
+				}
+				check.inFlight = false
+			})
+		})
+	}
+}
+
+// pollLostLog records each log that a sequencer loses during a checked history, so that the next check passes. It asks the
+// active CAs in turn, from caIndex.
+func (l *leader) pollLostLog(caIndex int) {
+	caIndex %= len(l.config.Sequencers)
 	historyID, _ := l.replica.GetHistory()
-	repeat := func(error) { l.after(lostLogInterval, l.pollLostLog) }
-	if !l.isHistoryChecked() {
+	repeat := func(error) {
+		l.after(lostLogInterval/time.Duration(len(l.config.Sequencers)), func() { l.pollLostLog(caIndex + 1) })
+	}
+	sequencer := l.config.Sequencers[caIndex].Caller
+	if !l.isHistoryChecked() || sequencer == nil {
 		repeat(nil)
 		return
 	}
 	request := &sequencerapi.ShardRequest{Shard: l.config.Number}
-	sequencerapi.GetShardPosition.Go(l.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
+	sequencerapi.GetShardPosition.Go(sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		l.after(0, func() {
-			if err != nil || logged.LostLogNumber <= l.state.GetMetadata().LostLogNumber {
+			var positions loggedPositions
+			if positions[caIndex] = logged; err != nil || l.findUnknownLostLog(&positions) == 0 {
 				repeat(err)
 				return
 			}
-			l.proposeCheckedHistory(historyID, logged, repeat)
+			l.proposeCheckedHistory(historyID, &positions, repeat)
 		})
 	})
 }
 
-func (l *leader) proposeCheckedHistory(historyID uint64, logged *sequencerapi.ShardPosition, done func(error)) {
-	progress := &state.HistoryProgress{CheckedHistoryID: historyID, HasFinalCopy: true, LostLogNumber: logged.LostLogNumber}
+func (l *leader) proposeCheckedHistory(historyID uint64, positions *loggedPositions, done func(error)) {
+	numbers := l.state.ListLostLogNumbers(len(l.config.Sequencers))
+	for caIndex := range numbers {
+		if logged := positions[caIndex]; logged != nil {
+			numbers[caIndex] = logged.LostLogNumber
+		}
+	}
+	progress := &state.HistoryProgress{CheckedHistoryID: historyID, HasFinalCopy: true, LostLogNumber: numbers[0], FurtherLostLogNumbers: numbers[1:]}
 	l.propose(state.CommandCertified, &state.CertifiedCommand{HistoryProgress: progress}, done)
 }
 
 // completeHistoryCheck commits that the history is checked.
-func (l *leader) completeHistoryCheck(historyID uint64, logged *sequencerapi.ShardPosition) {
+func (l *leader) completeHistoryCheck(historyID uint64, logged *loggedPositions) {
 	if l.isCompletingCheck {
 		return
 	}
@@ -166,7 +221,7 @@ func (l *leader) completeHistoryCheck(historyID uint64, logged *sequencerapi.Sha
 		l.after(0, l.handleBacklogGrowth)
 	}
 	l.after(0, func() {
-		l.restoreAccounts(logged.Accounts, func(err error) {
+		l.restoreAccounts(cmp.Or(logged[0], new(sequencerapi.ShardPosition)).Accounts, func(err error) {
 			if err != nil || l.stopped {
 				finish(err)
 				return
@@ -185,7 +240,7 @@ func (s *Shard) skipUsedEpoch(check *historyCheck) {
 	s.loop.Post(func() {
 		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
 			if check.inFlight = false; err == nil && !s.isHistoryChecked() && s.describeLoss(check) != "" {
-				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.GetLastStream().Epoch)
+				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.GetOpenStream(0).Epoch)
 				s.replica.RepeatOverride()
 			}
 		})

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/state"
 )
@@ -32,24 +33,24 @@ func (l *leader) recordCheckedEnd() {
 // restoreAccounts commits the records that the state lacks of the copy at stored. No account changes before the history
 // is checked, so after a failure any leader may start again from the first page.
 func (l *leader) restoreAccounts(stored sequencerapi.CopyPosition, done func(error)) {
-	own := l.state.GetMetadata().CopyPosition
-	if !stored.IsAfter(own) || !l.lacksCopy(stored) {
+	own, sequencer := l.state.GetMetadata().CopyPosition, l.config.Sequencers[0].Caller
+	if !stored.IsAfter(own) || sequencer == nil || !l.lacksCopy(stored) {
 		done(nil)
 		return
 	}
 	l.logger.Warn("fetching the lost changes of accounts from the sequencer", "after", own, "until", stored)
-	l.restorePages(&sequencerapi.AccountsRequest{Shard: l.config.Number, After: own}, done)
+	l.restorePages(sequencer, &sequencerapi.AccountsRequest{Shard: l.config.Number, After: own}, done)
 }
 
-func (l *leader) restorePages(request *sequencerapi.AccountsRequest, done func(error)) {
-	sequencerapi.ListAccounts.Go(l.config.Sequencer, request, callTimeout, func(page *sequencerapi.AccountPage, err error) {
+func (l *leader) restorePages(sequencer rpc.Caller, request *sequencerapi.AccountsRequest, done func(error)) {
+	sequencerapi.ListAccounts.Go(sequencer, request, callTimeout, func(page *sequencerapi.AccountPage, err error) {
 		continueRestore := func(err error) {
 			if err != nil || len(page.NextKey) == 0 {
 				done(err)
 				return
 			}
 			request.StartKey = page.NextKey
-			l.restorePages(request, done)
+			l.restorePages(sequencer, request, done)
 		}
 		l.after(0, func() {
 			if err == nil { // The state is at least as new as a copy of one of its own positions.

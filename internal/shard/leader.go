@@ -29,8 +29,8 @@ const (
 // leader holds what a replica does only while it leads. None of it is durable.
 type leader struct {
 	*Shard
-	stopped   bool
-	submitter submitter
+	stopped    bool
+	submitters []*submitter // by CA
 	// isCompletingCheck is set from completeHistoryCheck until that fails.
 	isCompletingCheck bool
 
@@ -69,18 +69,17 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.GetTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.claimGroups = make(map[shardapi.Thumbprint]*claimGroup)
-	l.submitter = submitter{leader: l, maxByteCount: maxRunBytes}
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.compareEarlierRecords)
 	l.after(0, l.recordCheckedEnd)
-	l.after(lostLogInterval, l.pollLostLog)
+	l.after(lostLogInterval, func() { l.pollLostLog(0) })
 	return l
 }
 
 func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
-	l.submitter.resetOutcomeDeadline()
+	l.isBacklogStalled.Store(false)
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})
 	}
@@ -114,7 +113,12 @@ func (l *leader) handleBacklogGrowth() {
 	default:
 		l.backlogMarks = append(l.backlogMarks, backlogMark{finalized, now})
 	}
-	l.submitter.resume()
+	for caIndex := range l.config.Sequencers {
+		if caIndex == len(l.submitters) {
+			l.submitters = append(l.submitters, &submitter{leader: l, caIndex: caIndex, maxByteCount: maxRunBytes})
+		}
+		l.submitters[caIndex].resume()
+	}
 }
 
 // handleBacklogDecrease is called when the backlog has shrunk.

@@ -19,8 +19,9 @@ const comparisonRetryDelay = 10 * time.Second
 
 // compareEarlierRecords runs until no record awaits its comparison.
 func (l *leader) compareEarlierRecords() {
+	sequencer := l.config.Sequencers[0].Caller // The first release had one CA.
 	for _, pending := range l.state.GetMetadata().Streams {
-		if pending.ComparedEnd >= pending.GetUnmarkedEnd() {
+		if pending.ComparedEnd >= pending.GetUnmarkedEnd() || sequencer == nil {
 			continue
 		}
 		finish := func(err error) {
@@ -32,7 +33,7 @@ func (l *leader) compareEarlierRecords() {
 			l.after(delay, l.compareEarlierRecords)
 		}
 		request := &sequencerapi.AwaitCertifiedRequest{Shard: l.config.Number, Epoch: pending.Epoch, FirstSequence: pending.ComparedEnd}
-		sequencerapi.AwaitCertified.Go(l.config.Sequencer, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
+		sequencerapi.AwaitCertified.Go(sequencer, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
 			l.after(0, func() {
 				var result *state.Comparison
 				if err == nil {

@@ -227,7 +227,7 @@ func (s *Shard) respondWithIssuance(position *shardapi.Position, reply func(*sha
 
 func (s *Shard) respondToIssuanceSearch(request *shardapi.SerialRequest, reply func(*shardapi.IssuanceReply, error)) error {
 	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
-		return view.FindIssuance(reader, request.Serial)
+		return view.FindIssuance(reader, request.CAIndex, request.Serial)
 	}, reply)
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/retention"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
@@ -23,8 +22,9 @@ type Config struct {
 	// Raft is complete except for StateMachine.
 	Raft raftgroup.Config
 	// Number is the index of the shard in its cluster.
-	Number    uint16
-	Sequencer rpc.Caller
+	Number uint16
+	// Sequencers is indexed by CA, and is not empty.
+	Sequencers []Sequencer
 	// IssuanceRetention is how long issuance records and their evidence are kept.
 	IssuanceRetention time.Duration
 }
@@ -41,7 +41,7 @@ type Shard struct {
 	leases       leaseTracker
 	leader       *leader // nil unless this replica leads
 	historyCheck *historyCheck
-	// isBacklogStalled is set while the sequencer accepts runs after submitter.outcomeDeadline.
+	// isBacklogStalled is set while a sequencer accepts runs after submitter.outcomeDeadline.
 	isBacklogStalled atomic.Bool
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration

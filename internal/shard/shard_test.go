@@ -32,6 +32,8 @@ type fixture struct {
 	// archive, unless it is nil, is that of the shard's later processes.
 	archive *simenv.ArchiveServer
 	fakeSequencer
+	// second, unless it is nil, is the sequencer of the second CA of the shard's later processes.
+	second *fakeSequencer
 }
 
 // fakeSequencer certifies every entry within 250 ms.
@@ -45,6 +47,7 @@ type fakeSequencer struct {
 	// positionError, unless it is nil, is the result of GetShardPosition.
 	positionError error
 	lostLogNumber uint16
+	epoch         uint16 // of leaves
 	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
 	accountCopy  []sequencerapi.AccountRecord
 	copyPosition sequencerapi.CopyPosition
@@ -74,7 +77,10 @@ func newFixture(t *testing.T) *fixture {
 				Loop: p, FS: p.FS, Directory: "raft", Group: "shard", ID: 1, Mux: p.Mux, Logger: p.Logger,
 				Random: p.Random, TunePebble: simenv.TunePebble,
 			},
-			Sequencer: p.Dial("sequencer"), IssuanceRetention: testRetention,
+			Sequencers: []Sequencer{{Caller: p.Dial("sequencer")}}, IssuanceRetention: testRetention,
+		}
+		if f.second != nil {
+			config.Sequencers = append(config.Sequencers, Sequencer{Caller: p.Dial("ca-2-sequencer")})
 		}
 		if f.archive != nil {
 			config.Raft.Archive = f.archive.Open(p, config.Raft.Group)
@@ -99,7 +105,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	})
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 		loop.Post(func() {
-			reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition, LostLogNumber: f.lostLogNumber}, f.positionError)
+			reply(&sequencerapi.ShardPosition{Epoch: f.epoch, NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition, LostLogNumber: f.lostLogNumber}, f.positionError)
 		})
 	})
 	sequencerapi.ListAccounts.Handle(mux, func(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {

@@ -111,7 +111,7 @@ func BenchmarkStorm(b *testing.B) {
 	debug.FreeOSMemory()
 	loop, sequencerMux, startTime := eventloop.New(), rpc.NewMux(), time.Now()
 	defer loop.Stop()
-	config.Raft.Loop, config.Raft.Mux, config.Sequencer = loop, rpc.NewMux(), rpc.LocalCaller{Mux: sequencerMux, Role: rpc.RoleShard}
+	config.Raft.Loop, config.Raft.Mux, config.Sequencers = loop, rpc.NewMux(), []Sequencer{{Caller: rpc.LocalCaller{Mux: sequencerMux, Role: rpc.RoleShard}}}
 	new(fakeSequencer).register(sequencerMux, loop)
 	var restarted *Shard
 	loop.Run(func() { restarted = testutil.Must(Start(config)) })

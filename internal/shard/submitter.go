@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -25,11 +26,12 @@ const (
 	outcomeTimeout = time.Minute
 )
 
-// submitter sends the backlog to the sequencer and records the outcome, in two independent loops
+// submitter sends the backlog of one CA to its sequencer and records the outcome, in two independent loops
 // with one call in flight each. The sequencer ignores entries that it already has, so both loops
 // may start again from the certified position at any time (I5).
 type submitter struct {
 	*leader
+	caIndex              int
 	submitting, awaiting bool
 	// next is the first entry that the sequencer is not known to have, if hasNext is set.
 	next    shardapi.Position
@@ -38,6 +40,15 @@ type submitter struct {
 	maxByteCount int
 	// outcomeDeadline is outcomeTimeout after the first accepted run since the last outcome or failed run, or 0.
 	outcomeDeadline time.Duration
+	// isStalled means that the sequencer has accepted a run after outcomeDeadline.
+	isStalled bool
+}
+
+func (s *submitter) getSequencer() Sequencer { return s.config.Sequencers[s.caIndex] }
+
+func (s *submitter) setStalled(isStalled bool) {
+	s.isStalled = isStalled
+	s.isBacklogStalled.Store(slices.ContainsFunc(s.submitters, func(other *submitter) bool { return other.isStalled }))
 }
 
 func (s *submitter) isOutcomeOverdue() bool {
@@ -46,18 +57,18 @@ func (s *submitter) isOutcomeOverdue() bool {
 
 func (s *submitter) resetOutcomeDeadline() {
 	s.outcomeDeadline = 0
-	s.isBacklogStalled.Store(false)
+	s.setStalled(false)
 }
 
 // updateOutcomeDeadline follows each run. Only a ready sequencer accepts one.
 func (s *submitter) updateOutcomeDeadline(isAccepted bool) {
-	switch backlog := s.state.FindBacklog(); {
+	switch backlog := s.state.FindBacklog(s.caIndex); {
 	case !isAccepted || backlog.Certified == backlog.Next:
 		s.resetOutcomeDeadline()
 	case s.outcomeDeadline == 0:
 		s.outcomeDeadline = s.loop.Monotonic() + outcomeTimeout
 	case s.isOutcomeOverdue():
-		s.isBacklogStalled.Store(true)
+		s.setStalled(true)
 	}
 }
 
@@ -68,8 +79,8 @@ func (s *submitter) resume() {
 }
 
 func (s *submitter) submitRun() {
-	backlog := s.state.FindBacklog()
-	if s.submitting || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
+	backlog := s.state.FindBacklog(s.caIndex)
+	if s.submitting || s.getSequencer().Caller == nil || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
 	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified, DecidedSequence: backlog.Certified}
@@ -86,10 +97,10 @@ func (s *submitter) submitRun() {
 	if s.loop.CheckClock() == nil {
 		run.Time = s.loop.Now().Unix()
 	}
-	run.IsRestored = run.Epoch != s.state.GetLastStream().Epoch
+	run.IsRestored = run.Epoch != s.state.GetOpenStream(s.caIndex).Epoch
 	s.submitting = true
 	startTime := s.loop.Monotonic()
-	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
+	sequencerapi.Submit.Go(s.getSequencer().Caller, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
 		var delay time.Duration
 		switch {
 		case err != nil:
@@ -138,22 +149,29 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 }
 
 func (s *submitter) awaitOutcome() {
-	backlog := s.state.FindBacklog()
-	if s.awaiting || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
+	backlog := s.state.FindBacklog(s.caIndex)
+	if s.awaiting || s.getSequencer() == (Sequencer{}) || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
 	s.awaiting = true
 	finish := func(delay time.Duration) {
 		s.after(delay, func() {
-			if s.isOutcomeOverdue() && !s.isBacklogStalled.Load() {
+			if s.isOutcomeOverdue() && !s.isStalled {
 				s.hasNext = false // A run shows whether the sequencer is ready.
 			}
 			s.awaiting = false
 			s.resume()
 		})
 	}
+	if s.getSequencer().IsRetired { // The zero hash is the outcome of an abandoned entry.
+		hashes := make([]mtc.Hash, min(backlog.Next-backlog.Certified, sequencerapi.MaxRunEntries))
+		s.after(0, func() {
+			s.recordOutcome(backlog.Epoch, []sequencerapi.Span{{FirstSequence: backlog.Certified, LeafHashes: hashes}}, finish)
+		})
+		return
+	}
 	request := &sequencerapi.AwaitCertifiedRequest{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified}
-	sequencerapi.AwaitCertified.Go(s.config.Sequencer, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
+	sequencerapi.AwaitCertified.Go(s.getSequencer().Caller, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
 		if err != nil {
 			s.logger.Debug("awaiting certification failed", "error", err)
 			finish(retryDelay)

@@ -1919,8 +1919,8 @@ func (z FinalizationStage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Issuance.MarshalMsg(o)
 	if err != nil {
@@ -1954,6 +1954,7 @@ func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.CAIndex)
 	return
 }
 
@@ -2091,6 +2092,14 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CAIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CAIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2121,6 +2130,7 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 	for za0001 := range z.Charges {
 		s += z.Charges[za0001].Msgsize()
 	}
+	s += msgp.IntSize
 	return
 }
 
@@ -4491,9 +4501,10 @@ func (z *RuleList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SerialRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
+	o = msgp.AppendInt(o, z.CAIndex)
 	return
 }
 
@@ -4518,6 +4529,14 @@ func (z *SerialRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CAIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CAIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4532,7 +4551,7 @@ func (z *SerialRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SerialRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

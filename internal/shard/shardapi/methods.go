@@ -16,7 +16,8 @@ const MaxWait = 2 * time.Second
 
 // SerialRequest names a certified entry.
 type SerialRequest struct {
-	Serial mtc.Serial
+	Serial  mtc.Serial
+	CAIndex int
 }
 
 // CreateOrderRequest stores an order.
@@ -109,6 +110,8 @@ type FinalizeRequest struct {
 	LeaseEnd *LeaderTime
 	// Charges holds the demands on this shard's counters, which only the request that adds the entry applies.
 	Charges []Demand
+	// CAIndex selects the CA that the entry names as its issuer.
+	CAIndex int
 }
 
 // IssuanceReply holds an issuance record, or nil if it does not exist.

@@ -13,8 +13,16 @@ func (s *State) recordHistoryProgress(batch *writebuffer.Buffer, progress *Histo
 	}
 	s.metadata.CheckedHistoryID, s.metadata.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
 	s.metadata.CopyPosition, s.metadata.CheckedEnd = progress.Position, progress.CheckedEnd
-	s.metadata.LostLogNumber = progress.LostLogNumber
+	s.metadata.LostLogNumber, s.metadata.FurtherLostLogNumbers = progress.LostLogNumber, progress.FurtherLostLogNumbers
 	return s.putMetadata(batch)
+}
+
+// ListLostLogNumbers returns a copy of Metadata.LostLogNumber and Metadata.FurtherLostLogNumbers, for at least caCount CAs.
+func (s *State) ListLostLogNumbers(caCount int) []uint16 {
+	numbers := make([]uint16, max(caCount, 1+len(s.metadata.FurtherLostLogNumbers)))
+	numbers[0] = s.metadata.LostLogNumber
+	copy(numbers[1:], s.metadata.FurtherLostLogNumbers)
+	return numbers
 }
 
 func putRestoredAccounts(batch *writebuffer.Buffer, _ time.Time, page *sequencerapi.AccountPage) error {

@@ -502,8 +502,8 @@ func (z ExpireCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HistoryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
@@ -521,6 +521,10 @@ func (z *HistoryProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasFinalCopy)
 	o = msgp.AppendUint16(o, z.LostLogNumber)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FurtherLostLogNumbers)))
+	for za0002 := range z.FurtherLostLogNumbers {
+		o = msgp.AppendUint16(o, z.FurtherLostLogNumbers[za0002])
+	}
 	return
 }
 
@@ -594,6 +598,27 @@ func (z *HistoryProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FurtherLostLogNumbers")
+			return
+		}
+		if cap(z.FurtherLostLogNumbers) >= int(zb0003) {
+			z.FurtherLostLogNumbers = (z.FurtherLostLogNumbers)[:zb0003]
+		} else {
+			z.FurtherLostLogNumbers = make([]uint16, zb0003)
+		}
+		for za0002 := range z.FurtherLostLogNumbers {
+			z.FurtherLostLogNumbers[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FurtherLostLogNumbers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -612,7 +637,7 @@ func (z *HistoryProgress) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
 	}
-	s += z.CheckedEnd.Msgsize() + msgp.BoolSize + msgp.Uint16Size
+	s += z.CheckedEnd.Msgsize() + msgp.BoolSize + msgp.Uint16Size + msgp.ArrayHeaderSize + (len(z.FurtherLostLogNumbers) * (msgp.Uint16Size))
 	return
 }
 
@@ -676,8 +701,8 @@ func (z *Layout) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -730,6 +755,10 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.RuleVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FurtherLostLogNumbers)))
+	for za0004 := range z.FurtherLostLogNumbers {
+		o = msgp.AppendUint16(o, z.FurtherLostLogNumbers[za0004])
+	}
 	return
 }
 
@@ -980,6 +1009,27 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FurtherLostLogNumbers")
+			return
+		}
+		if cap(z.FurtherLostLogNumbers) >= int(zb0007) {
+			z.FurtherLostLogNumbers = (z.FurtherLostLogNumbers)[:zb0007]
+		} else {
+			z.FurtherLostLogNumbers = make([]uint16, zb0007)
+		}
+		for za0004 := range z.FurtherLostLogNumbers {
+			z.FurtherLostLogNumbers[za0004], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FurtherLostLogNumbers", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1008,7 +1058,7 @@ func (z *Metadata) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FurtherLostLogNumbers) * (msgp.Uint16Size))
 	return
 }
 

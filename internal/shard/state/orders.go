@@ -185,7 +185,7 @@ func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 		}
 		// The order leaves "ready" and the entry gets its position in one batch, so there is at
 		// most one entry per order (I5). After a restart the submitter resumes from the metadata.
-		if next.Position, err = s.appendIssuance(batch, issuance); err != nil {
+		if next.Position, err = s.appendIssuance(batch, request.CAIndex, issuance); err != nil {
 			return err
 		}
 		if err := s.recordPrecedent(batch, now, &current.Order, issuance); err != nil {

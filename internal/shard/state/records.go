@@ -17,7 +17,7 @@ const formatVersion = 1
 
 type Metadata struct {
 	Version uint8
-	// Streams is indexed by epoch. New entries join the last one.
+	// Streams is in the order of creation. The first CA has one for every override, and the others from their first entry.
 	Streams []Stream
 	// ExpiryClock is a Unix time that starts at the first order, and follows the leader's clock no faster than the
 	// running time passes. The commands of earlier releases delete by it.
@@ -44,12 +44,14 @@ type Metadata struct {
 	NamePlacementTime int64
 	// HasFinalCopy means that the state includes all of the sequencer's copy of the accounts. CopyPosition and CheckedEnd are then zero.
 	HasFinalCopy bool
-	// LostLogNumber is the last sequencerapi.ShardPosition.LostLogNumber that a checked history has received.
+	// LostLogNumber is the last sequencerapi.ShardPosition.LostLogNumber that a checked history has received from the first CA.
 	LostLogNumber uint16
 	// Layout is nil until a time command sets it, and then never changes.
 	Layout *Layout
 	// RuleVersion is the Version of the stored RuleList.
 	RuleVersion uint64
+	// FurtherLostLogNumbers is LostLogNumber for the CAs from the second. It may be shorter than their list.
+	FurtherLostLogNumbers []uint16
 }
 
 // Layout describes the state at the time from which commands write to the indexes.
@@ -134,6 +136,8 @@ type HistoryProgress struct {
 	CheckedEnd       sequencerapi.CopyPosition
 	HasFinalCopy     bool
 	LostLogNumber    uint16
+
+	FurtherLostLogNumbers []uint16
 }
 
 // ExpireCommand deletes the records that are past their retention.

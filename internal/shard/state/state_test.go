@@ -23,7 +23,7 @@ func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
 	}
 	for _, index := range []int64{0, 4} {
-		if reply, err := s.FindIssuance(batch, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
+		if reply, err := s.FindIssuance(batch, 0, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
 			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], reply, err, index)
 		}
 	}

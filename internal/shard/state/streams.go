@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"sort"
 	"time"
@@ -20,19 +21,32 @@ type epochSpan struct {
 
 // findStream returns the stream of epoch, or nil.
 func (s *State) findStream(epoch uint16) *Stream {
-	if int(epoch) >= len(s.metadata.Streams) {
-		return nil
+	for i := len(s.metadata.Streams) - 1; i >= 0; i-- {
+		if s.metadata.Streams[i].Epoch == epoch {
+			return &s.metadata.Streams[i]
+		}
 	}
-	return &s.metadata.Streams[epoch]
+	return nil
 }
 
-// GetStream returns the stream of epoch, which must exist.
-func (s *State) GetStream(epoch uint16) Stream { return s.metadata.Streams[epoch] }
+// GetStream returns the stream of epoch, which is empty before its first entry.
+func (s *State) GetStream(epoch uint16) Stream {
+	if found := s.findStream(epoch); found != nil {
+		return *found
+	}
+	return Stream{Epoch: epoch}
+}
 
-// FindBacklog returns the oldest stream with uncertified entries, or an empty one.
-func (s *State) FindBacklog() Stream {
+// GetOpenStream returns the stream that the next entry for the CA with caIndex joins.
+func (s *State) GetOpenStream(caIndex int) Stream {
+	overrideCount := s.metadata.Streams[len(s.metadata.Streams)-1].Epoch & shardapi.MaxOverrideCount
+	return s.GetStream(shardapi.MakeEpoch(caIndex, overrideCount))
+}
+
+// FindBacklog returns the oldest stream to the CA with caIndex that has uncertified entries, or an empty one.
+func (s *State) FindBacklog(caIndex int) Stream {
 	for _, candidate := range s.metadata.Streams {
-		if candidate.Certified < candidate.Next {
+		if candidate.Certified < candidate.Next && shardapi.GetCAIndex(candidate.Epoch) == caIndex {
 			return candidate
 		}
 	}
@@ -52,8 +66,8 @@ func (s *State) IsCertified(position shardapi.Position) bool {
 	return position.Sequence < s.findStream(position.Epoch).Certified
 }
 
-// appendIssuance completes issuance from its order and appends it to the current stream.
-func (s *State) appendIssuance(batch *writebuffer.Buffer, issuance *shardapi.Issuance) (shardapi.Position, error) {
+// appendIssuance completes issuance from its order and appends it to the open stream of the CA with caIndex.
+func (s *State) appendIssuance(batch *writebuffer.Buffer, caIndex int, issuance *shardapi.Issuance) (shardapi.Position, error) {
 	stored, err := s.orders.get(batch, issuance.Order)
 	if err != nil {
 		return shardapi.Position{}, err
@@ -70,9 +84,12 @@ func (s *State) appendIssuance(batch *writebuffer.Buffer, issuance *shardapi.Iss
 		issuance.Deadline = min(issuance.Deadline, record.Validation.Expiry(&stored.order).Add(shardapi.SigningReserve).Unix())
 	}
 
-	current := &s.metadata.Streams[len(s.metadata.Streams)-1]
-	position := shardapi.Position{Epoch: current.Epoch, Sequence: current.Next}
-	current.Next++
+	open := s.GetOpenStream(caIndex)
+	if s.findStream(open.Epoch) == nil {
+		s.metadata.Streams = append(s.metadata.Streams, open)
+	}
+	position := shardapi.Position{Epoch: open.Epoch, Sequence: open.Next}
+	s.findStream(open.Epoch).Next++
 	if err := s.putRecord(batch, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance); err != nil {
 		return position, err
 	}
@@ -132,9 +149,12 @@ func findSpan(reader writebuffer.Reader, position shardapi.Position) (found Span
 	return found, err
 }
 
-// FindIssuance looks for the record with serial. Within an epoch, serial numbers grow with sequence numbers.
-func (s *State) FindIssuance(reader writebuffer.Reader, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
+// FindIssuance looks for the record with serial in the logs of the CA with caIndex. Within an epoch, serial numbers grow with sequence numbers.
+func (s *State) FindIssuance(reader writebuffer.Reader, caIndex int, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
 	for _, searched := range s.metadata.Streams {
+		if shardapi.GetCAIndex(searched.Epoch) != caIndex {
+			continue
+		}
 		var candidate Span // the first that ends after serial
 		sort.Search(int(searched.Certified), func(sequence int) bool {
 			var found Span
@@ -200,12 +220,14 @@ func (s *State) recordCertified(batch *writebuffer.Buffer, now time.Time, comman
 	return errors.Join(s.markNullEntries(batch, command.Epoch, command.NullSequences), s.putMetadata(batch))
 }
 
-// StartEpoch starts a new stream, because the sequencer may know later sequence numbers of the
-// current one from entries that a rollback lost.
+// StartEpoch closes the open streams, because a sequencer may know later sequence numbers of them from entries that a
+// rollback lost.
 func (s *State) StartEpoch(batch *writebuffer.Buffer) error {
-	s.metadata.Streams = append(s.metadata.Streams, Stream{Epoch: uint16(len(s.metadata.Streams))})
+	overrideCount := s.GetOpenStream(0).Epoch
+	if overrideCount == shardapi.MaxOverrideCount {
+		return fmt.Errorf("the shard has reached its limit of %d overrides", shardapi.MaxOverrideCount)
+	}
+	s.metadata.Streams = append(s.metadata.Streams, Stream{Epoch: overrideCount + 1})
 	resetKeyCursors(batch)
 	return s.putMetadata(batch)
 }
-
-func (s *State) GetLastStream() Stream { return s.metadata.Streams[len(s.metadata.Streams)-1] }

@@ -243,7 +243,7 @@ func makeStoreOptions() tilestore.Options {
 
 func (c *cluster) startShard(n *node, p *simenv.Process) (stop func()) {
 	c.startClock(n, p)
-	config := shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: submissionRecorder{p.DialLeader(c.sequencers.listNames()), c.audit}}
+	config := shard.Config{Raft: c.makeRaftConfig(n, p), Sequencers: []shard.Sequencer{{Caller: submissionRecorder{p.DialLeader(c.sequencers.listNames()), c.audit}}}}
 	config.Raft.DependencyName = c.sequencers.name
 	config.Raft.ListDependency = func() (replicas []rpc.Caller) {
 		for _, replica := range c.sequencers.nodes {

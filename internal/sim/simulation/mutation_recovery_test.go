@@ -16,7 +16,7 @@ func listRecoveryMutations() []mutation {
 		{"shard's position unchecked", "shard/history.go", "own.Next)) > 0:", "own.Next)) > 0 && false:", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
 		{
 			"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()",
-			`if check.logged.Epoch, check.logged.NextSequence = 0, 0; s.describeLoss(check) != "" { s.replica.RepeatOverride() }`,
+			`if check.logged[0].Epoch, check.logged[0].NextSequence = 0, 0; s.describeLoss(check) != "" { s.replica.RepeatOverride() }`,
 			".", "TestRepeatedRestoreFromOneBackup", "I5 violated",
 		},
 		{"later finalizations hide a loss", "shard/handlers.go", "s.checkSequenceNumbers()", "s.checkHistory()", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
