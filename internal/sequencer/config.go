@@ -35,6 +35,8 @@ type Config struct {
 	GetMirrorList func() *MirrorList
 	// ListReaders returns the readers, which a new leader asks for evidence of a rollback.
 	ListReaders func() []rpc.Caller
+	// ListOtherSequencers, if not nil, returns the sequencers of the cluster's other active CAs by CA index, and nil for every other CA.
+	ListOtherSequencers func() []rpc.Caller
 	// LogNumber is the latest log that the operator knows to have been opened. It survives a rollback.
 	LogNumber uint16
 
@@ -43,6 +45,13 @@ type Config struct {
 	EvidenceRetention time.Duration
 	InitialLog        InitialLog
 	Limits            Limits
+}
+
+func (c *Config) listOtherSequencers() []rpc.Caller {
+	if c.ListOtherSequencers == nil {
+		return nil
+	}
+	return c.ListOtherSequencers()
 }
 
 // InitialLog describes entries that every node's store contains before the first start.

@@ -30,6 +30,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
 	handleAsVerifiedLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
 	handleAsVerifiedLeader(s, mux, sequencerapi.Revoke, withCurrentState((*leader).handleRevoke))
+	handleAsVerifiedLeader(s, mux, sequencerapi.BlockKeys, withCurrentState((*leader).handleBlockKeys))
 	handleAsVerifiedLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
 	handleAsVerifiedLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetRenewalSchedule, withCurrentState((*leader).handleGetRenewalSchedule))

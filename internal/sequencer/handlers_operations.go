@@ -56,15 +56,12 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 	revocation := &state.RevocationCommand{Revocation: sequencerapi.Revocation{
 		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID, IsByOperator: request.IsByOperator,
 	}}
+	finish := replyWhenListed(l, reply)
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash, IsByOperator: request.IsByOperator}
+		finish = l.continueWhenKeysAreCopied(finish)
 	}
-	l.detector.proposeChecked(&state.Command{Revocation: revocation}, func(result any, err error) {
-		if request.BlockKey && err == nil {
-			l.updateStatus() // After the reply, UnscannedKeyCount must include the key.
-		}
-		replyWhenListed(l, reply)(result, err)
-	})
+	l.detector.proposeChecked(&state.Command{Revocation: revocation}, finish)
 }
 
 // checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped

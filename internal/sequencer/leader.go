@@ -50,6 +50,7 @@ type leader struct {
 	crls        *revocation.CRLPublisher
 	lists       *revocation.ListPublisher
 	keyScanner  *revocation.KeyScanner
+	keyCopier   *revocation.KeyCopier
 	revocations revocationBatcher
 
 	// phaseDraining and phaseAbandoning last until these monotonic times.
@@ -83,6 +84,7 @@ func newLeader(s *Sequencer) *leader {
 	l.crls = revocation.NewCRLPublisher(revocationConfig)
 	l.lists = revocation.NewListPublisher(revocationConfig)
 	l.keyScanner = revocation.NewKeyScanner(revocationConfig)
+	l.keyCopier = revocation.NewKeyCopier(revocationConfig, s.config.listOtherSequencers, s.longPolls.Notify)
 	if l.halted {
 		s.logger.Error("the sequencer has halted; see docs/recovery.md", "reason", s.state.GetHaltReason())
 	} else {
@@ -137,6 +139,7 @@ func (l *leader) advance() {
 		l.landmarks.advance(true)
 		return
 	}
+	l.keyCopier.CopyIfDue()
 	l.advanceSigning() // Restarted mirrors wait for the last seal before they answer the rollback check.
 	// The time decides which mirrors count, what is due, and which entries a key scan skips.
 	hasClock := l.loop.CheckClock() == nil

@@ -99,3 +99,9 @@ func (v *View) HasLostLandmarks() bool { return v.machine.hasLostLandmarks() }
 
 // IsComplete reports whether the current log is certified and covered by landmarks up to its end.
 func (v *View) IsComplete() bool { return v.machine.isComplete() }
+
+// IsKeyBlocked reports whether the key with hash was reported as compromised.
+func (v *View) IsKeyBlocked(hash mtc.Hash) bool { return v.machine.blockedKeys[hash] }
+
+// GetMaxNotAfter returns the latest expiry of any entry, in Unix seconds, or 0.
+func (v *View) GetMaxNotAfter() int64 { return v.machine.MaxNotAfter }
