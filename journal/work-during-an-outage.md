@@ -18,8 +18,7 @@ left 4T of work. certbot exits at its first 503, and returns in 12 hours. Yet va
 The entries were on disk already. Frontends learn of the backlog from their probes of each shard, four a second, so no reply grew, and a full backlog is refused before the JWS is parsed.
 
 Two other limits ended orders during an outage of the sequencer. A reader's status of the replaced certificate expired after 10 s; a replacement now uses a stale one. A frontend's list of
-blocked keys expired after 20 s; newAccount and the steps of an order now accept 90 s. That is a loss: a frontend that is cut off from every current reader lets a blocked account key validate
-orders for 70 s longer. It [cannot tell](blocked-account-key.md) that case from the outage, and the sequencer still logs no such entry.
+blocked keys expires after 20 s. I first let the steps of an order accept 90 s, which weakened a promise and was [taken back](blocked-keys-during-an-outage.md).
 
 ## When a waiting client should return
 

@@ -66,7 +66,7 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, target endpoi
 			return err
 		}
 	}
-	if err := f.checkBlockedKeyAge(cmp.Or(target.maxKeyAge, maxBlockedKeyAge)); err != nil {
+	if err := f.CheckBlockedKeys(); err != nil && (!target.allowsStaleKeys || !f.IsReady()) {
 		return err
 	}
 	if e.account != nil {

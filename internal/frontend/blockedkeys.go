@@ -3,7 +3,6 @@ package frontend
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -20,11 +19,8 @@ import (
 const (
 	// maxBlockedKeyAge allows for readerapi.MaxViewAge and a change to another reader.
 	maxBlockedKeyAge = 2 * readerapi.MaxViewAge
-	// maxOrderKeyAge applies instead to the requests that lead to a certificate, for which the sequencer repeats the check. It
-	// exceeds the outage of the sequencer during which the shards accept a storm's orders.
-	maxOrderKeyAge = 90 * time.Second
-	// anyKeyAge applies to what is public or part of a download.
-	anyKeyAge = time.Duration(math.MaxInt64)
+	// confirmationTimeout is how long a request waits for a list that has just exceeded maxBlockedKeyAge.
+	confirmationTimeout = 4 * time.Second
 )
 
 // blockedKeySet holds the hashes of compromised keys. It follows the sequencer with a short delay,
@@ -34,6 +30,8 @@ type blockedKeySet struct {
 	// The set has every key that was blocked before confirmationTime, or up to cursor. Both are nil at first.
 	confirmationTime atomic.Pointer[time.Time]
 	cursor           atomic.Pointer[blockedKeyCursor]
+	// nextConfirmation is closed and replaced after each change of confirmationTime.
+	nextConfirmation atomic.Pointer[chan struct{}]
 }
 
 // blockedKeyCursor names the last copied key, whose event position is next-1. The zero value precedes all keys.
@@ -52,6 +50,28 @@ func (s *blockedKeySet) add(hash mtc.Hash) { s.hashes.Store(hash, struct{}{}) }
 func (s *blockedKeySet) contains(hash mtc.Hash) bool {
 	_, found := s.hashes.Load(hash)
 	return found
+}
+
+func (s *blockedKeySet) setConfirmationTime(confirmationTime *time.Time) {
+	s.confirmationTime.Store(confirmationTime)
+	if previous := s.nextConfirmation.Swap(new(make(chan struct{}))); previous != nil {
+		close(*previous)
+	}
+}
+
+// waitForConfirmation delays e if the set has just become outdated, so that the election at the end of an outage of the
+// sequencer causes no 503. In a longer outage it returns at once. The caller must check the age afterwards.
+func (s *blockedKeySet) waitForConfirmation(e *exchange) {
+	next := s.nextConfirmation.Load()
+	if next == nil {
+		return
+	}
+	if excess := time.Since(*s.confirmationTime.Load()) - maxBlockedKeyAge; excess > 0 && excess < confirmationTimeout {
+		select {
+		case <-*next:
+		case <-time.After(confirmationTimeout - time.Since(e.startTime)):
+		}
+	}
 }
 
 // isKeyBlocked reports whether the key with hash was reported as compromised or is in the operator's list.
@@ -77,7 +97,7 @@ func (f *Frontend) followBlockedKeys() {
 		}
 		f.blockedKeys.cursor.Store(new(cursor))
 		if confirmationTime != nil {
-			f.blockedKeys.confirmationTime.Store(confirmationTime)
+			f.blockedKeys.setConfirmationTime(confirmationTime)
 			hasCaughtUp = hasCaughtUp || cursor == previous
 			// A long poll cannot verify cursor, so the next copy repeats its keys or its error.
 			_, _ = f.fetchBlockedKeys(&readerapi.BlockedKeysRequest{Start: cursor.next, Wait: true}, responseTimeout)
@@ -119,14 +139,9 @@ func (f *Frontend) fetchBlockedKeys(request *readerapi.BlockedKeysRequest, timeo
 }
 
 // CheckBlockedKeys returns an error unless the frontend's copy of the blocked keys is at most maxBlockedKeyAge old.
-func (f *Frontend) CheckBlockedKeys() error { return f.checkBlockedKeyAge(maxBlockedKeyAge) }
-
-func (f *Frontend) checkBlockedKeyAge(maxAge time.Duration) error {
-	switch confirmed := f.blockedKeys.confirmationTime.Load(); {
-	case confirmed == nil:
-		return fmt.Errorf("%w: no reader has supplied a list of blocked keys", rpc.ErrUnavailable)
-	case time.Since(*confirmed) > maxAge:
-		return fmt.Errorf("%w: no reader has supplied a list of blocked keys from the last %v", rpc.ErrUnavailable, maxAge)
+func (f *Frontend) CheckBlockedKeys() error {
+	if confirmed := f.blockedKeys.confirmationTime.Load(); confirmed == nil || time.Since(*confirmed) > maxBlockedKeyAge {
+		return fmt.Errorf("%w: no reader has supplied a list of blocked keys from the last %v", rpc.ErrUnavailable, maxBlockedKeyAge)
 	}
 	return nil
 }

@@ -72,11 +72,11 @@ func startAccountFrontend(t *testing.T, path string) (frontend *Frontend, keyHas
 	}
 }
 
-// newOutdatedReader returns a reader whose list of blocked keys has age.
-func newOutdatedReader(age time.Duration) rpc.Caller {
+// newOutdatedReader returns a reader whose list of blocked keys has the maximum age.
+func newOutdatedReader() rpc.Caller {
 	mux := rpc.NewMux()
 	readerapi.ListBlockedKeys.Handle(mux, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
-		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(age)}, nil) })
+		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(maxBlockedKeyAge)}, nil) })
 	})
 	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 }
@@ -92,7 +92,7 @@ func waitForOutdatedKeys(t *testing.T, frontend *Frontend) {
 
 func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
 	frontend, _, post := startAccountFrontend(t, "")
-	replaceLogCallers(frontend, newOutdatedReader(maxBlockedKeyAge), unavailableCaller{})
+	replaceLogCallers(frontend, newOutdatedReader(), unavailableCaller{})
 	waitForOutdatedKeys(t, frontend)
 	if update, read := post(`{"contact":[]}`), post(""); update != http.StatusServiceUnavailable || read != http.StatusServiceUnavailable {
 		t.Errorf("an update has status %d and a POST-as-GET %d, expected 503 for both", update, read)
@@ -182,7 +182,7 @@ func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
 	finalized, ready := node.prepareOrder(owner, "a.test"), node.prepareOrder(owner, "b.test")
 	testutil.RequireNoError(t, node.finalize(owner, finalized, generateKey()))
 	node.changeSettings(func(settings *Settings) {
-		settings.Readers, settings.Frontends = newOutdatedReader(maxOrderKeyAge), settings.Frontends[:1]
+		settings.Readers, settings.Frontends = newOutdatedReader(), settings.Frontends[:1]
 	})
 	waitForOutdatedKeys(t, node.Frontend)
 
@@ -194,14 +194,52 @@ func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
 	}
 }
 
-func TestOrdersContinueWhileTheSequencerConfirmsNoBlockedKeys(t *testing.T) {
-	node, _ := startNodes(t, 1)
-	node.changeSettings(func(settings *Settings) {
-		settings.Readers, settings.Frontends = newOutdatedReader(maxBlockedKeyAge), settings.Frontends[:1]
+// expireKeyList makes the frontend's list as old as at the end of an outage of the sequencer, and keeps it so until the result is called.
+func expireKeyList(node *testNode, blockedKeys ...mtc.Hash) (endOutage func()) {
+	mux, isDown, requested := rpc.NewMux(), new(atomic.Bool), make(chan struct{}, 1)
+	isDown.Store(true)
+	readerapi.ListBlockedKeys.Handle(mux, func(request *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+		if !isDown.Load() {
+			time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{Hashes: blockedKeys, Next: 1}, nil) })
+			return
+		}
+		if request.Start == 0 && !request.Wait { // The follower has stored its last confirmation.
+			select {
+			case requested <- struct{}{}:
+			default:
+			}
+		}
+		reply(nil, rpc.ErrUnavailable)
 	})
-	waitForOutdatedKeys(t, node.Frontend)
+	node.changeSettings(func(settings *Settings) {
+		settings.Readers, settings.Frontends = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}, settings.Frontends[:1]
+	})
+	<-requested
+	node.blockedKeys.confirmationTime.Store(new(time.Now().Add(-maxBlockedKeyAge)))
+	return func() { isDown.Store(false) }
+}
+
+func TestOrderWaitsForTheConfirmationOfBlockedKeysAfterAnOutage(t *testing.T) {
+	node, _ := startNodes(t, 1)
 	owner := node.registerAccount(generateKey())
+	time.AfterFunc(200*time.Millisecond, expireKeyList(node))
 	testutil.RequireNoError(t, node.finalize(owner, node.prepareOrder(owner, "a.test"), generateKey()))
+}
+
+func TestKeyThatIsBlockedWhileItsRequestWaitsIsRefused(t *testing.T) {
+	for _, resource := range []string{"order", "authorization"} {
+		t.Run(resource, func(t *testing.T) {
+			node, _ := startNodes(t, 1)
+			key := generateKey()
+			owner := node.registerAccount(key)
+			order := node.prepareOrder(owner, "a.test")
+			url := map[string]string{"order": order.URL, "authorization": order.Authorizations[0]}[resource]
+			time.AfterFunc(200*time.Millisecond, expireKeyList(node, sha256.Sum256(testutil.Must(x509.MarshalPKIXPublicKey(key.Public())))))
+			if problem, ok := errors.AsType[*acme.Problem](node.post(owner, url, nil, nil)); !ok || problem.Status != http.StatusUnauthorized {
+				t.Errorf("the %s has the problem %v, expected status 401", resource, problem)
+			}
+		})
+	}
 }
 
 // keyListReader is a reader and sequencer whose list of blocked keys a test can replace.

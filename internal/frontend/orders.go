@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"net/http"
@@ -78,10 +79,13 @@ func (f *Frontend) serveOrder(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := f.checkBlockedKeyAge(maxOrderKeyAge); err != nil && reply.State.Finalization.Stage == shardapi.FinalizationNone { // No download depends on this order.
-		return err
-	}
 	state := reply.State
+	if state.Finalization.Stage == shardapi.FinalizationNone { // No download depends on this order.
+		f.blockedKeys.waitForConfirmation(e)
+		if err := cmp.Or(f.CheckBlockedKeys(), f.checkAccountStatus(e.account)); err != nil {
+			return err
+		}
+	}
 	if f.shouldHoldPoll(state) {
 		state = f.holdOrder(e, state)
 	}

@@ -31,25 +31,26 @@ type endpoint struct {
 	signer      signer
 	hasResource bool
 	class       class
-	// maxKeyAge, if not 0, replaces maxBlockedKeyAge, so that orders and downloads continue while the sequencer is down.
-	maxKeyAge time.Duration
+	// allowsStaleKeys marks a resource that is served with an outdated list of blocked keys, so that certificates can be
+	// downloaded while the sequencer is down. It must be public, or part of such a download.
+	allowsStaleKeys bool
 }
 
 var endpoints = map[string]endpoint{
-	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic, maxKeyAge: anyKeyAge},
-	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic, maxKeyAge: anyKeyAge},
-	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup, maxKeyAge: anyKeyAge},
-	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey, maxKeyAge: maxOrderKeyAge},
+	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic, allowsStaleKeys: true},
+	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic, allowsStaleKeys: true},
+	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup, allowsStaleKeys: true},
+	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey},
 	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
 	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount | signerReplacedKey},
 	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true},
-	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder, maxKeyAge: maxOrderKeyAge},
-	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, maxKeyAge: anyKeyAge},
-	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep, maxKeyAge: maxOrderKeyAge},
-	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep, maxKeyAge: maxOrderKeyAge},
-	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep, maxKeyAge: maxOrderKeyAge},
-	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, maxKeyAge: anyKeyAge},
-	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, maxKeyAge: anyKeyAge},
+	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder},
+	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
+	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
+	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
+	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
+	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
+	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, allowsStaleKeys: true},
 	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
 }
 
@@ -141,6 +142,9 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	}
 
 	if message != nil {
+		if !target.allowsStaleKeys { // The wait precedes the account's lease, which is shorter.
+			f.blockedKeys.waitForConfirmation(e)
+		}
 		if err := f.authenticate(e, message, target); err != nil {
 			return err
 		}

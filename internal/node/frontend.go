@@ -79,7 +79,7 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			status := dependencies.getStatus()
 			status.Warnings = slices.Concat(status.Warnings, warnings)
 			if err := server.CheckBlockedKeys(); err != nil {
-				status.Outage = "refusing requests for accounts, and from 90 s also new orders: " + err.Error()
+				status.Outage = "refusing signed requests other than downloads: " + err.Error()
 				if dependencies.lacksReadersAlone.Load() {
 					status.Ready, status.Reason = false, status.Outage
 				}
