@@ -33,7 +33,7 @@ type SnapshotOptions struct {
 	// MaxRevocationAge bounds the difference between Time and that of the revocation list, in either
 	// direction. Zero means DefaultMaxRevocationAge.
 	MaxRevocationAge time.Duration
-	// MaxLandmarks bounds the landmarks of all logs together. The newest are left
+	// MaxLandmarks bounds the landmarks of all logs of one CA together. The newest are left
 	// out (draft, Section 7.4). Zero means DefaultMaxLandmarks.
 	MaxLandmarks int
 	// OnSkippedLog, if not nil, receives the failure of a log that a later one has replaced, or of one that neither the
@@ -46,6 +46,8 @@ type SnapshotOptions struct {
 	// OnPrunedCheckpoint, if not nil, is called when the server lacks the tiles that link a log's checkpoint to the previous
 	// one, whose landmarks expired so long ago that the tiles may be pruned. The log is then read as for a new snapshot.
 	OnPrunedCheckpoint func(logNumber uint16, err error)
+	// OnUnusedReserve, if not nil, receives the reason why a reserve CA is left out.
+	OnUnusedReserve func(caID mtc.TrustAnchorID, err error)
 }
 
 // logSnapshot is the part of a snapshot that belongs to one log.
@@ -54,7 +56,7 @@ type logSnapshot struct {
 	subtrees []verify.TrustedSubtree
 }
 
-// snapshotUpdate is one call of UpdateSnapshot.
+// snapshotUpdate is one call of updateCA.
 type snapshotUpdate struct {
 	SnapshotOptions
 	policy *verify.Policy
@@ -69,19 +71,8 @@ type snapshotUpdate struct {
 	hasLaterList bool
 }
 
-// UpdateSnapshot returns a snapshot with the CA's active landmarks and all its
-// revocations. previous may be nil, and is not modified. The client must read from the
-// CA, because mirrors serve no landmarks.
-//
-// A landmark is accepted only if the revocation list has it, its subtrees belong to a checkpoint that the CA
-// and a quorum of mirrors signed, and that checkpoint extends previous. If the
-// client's URL ends in its log number, the CA's other logs are updated too. The
-// CA must have signed the revocation list, which must be current and not older than that of previous.
-func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
-	previous = cmp.Or(previous, &verify.Snapshot{})
-	if previous.CAID != "" && previous.CAID != policy.CA().ID {
-		return nil, fmt.Errorf("the previous snapshot belongs to CA %v, but the trusted CA is %v", previous.CAID, policy.CA().ID)
-	}
+// updateCA is UpdateSnapshot for one CA, and its part of the previous snapshot.
+func (c *Client) updateCA(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
 	usesLocalClock := options.Time.IsZero()
 	if usesLocalClock {
 		options.Time = time.Now()

@@ -52,7 +52,7 @@ type CRL struct {
 	revokedRanges          []mtc.SerialRange
 }
 
-// DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that the CA signed.
+// DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that one of the CAs signed.
 func (p *Policy) DecodeCRLs(data []byte) ([]*CRL, error) {
 	blocks, err := inputfile.DecodeBlocks(data, PEMTypeCRL)
 	if err != nil {
@@ -75,13 +75,14 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(list.RawIssuer, p.issuerName) {
-		return nil, fmt.Errorf("the issuer is not CA %v", p.ca.ID)
+	issuer := p.ListCAs()[p.findIssuerIndex(list.RawIssuer)]
+	if !bytes.Equal(list.RawIssuer, issuer.issuerName) {
+		return nil, fmt.Errorf("the issuer is not %s", p.describeCAs())
 	}
-	if err := CheckCRLSignature(p.CAVerifier(), list); err != nil {
-		return nil, fmt.Errorf("the signature of CA %v is invalid: %w", p.ca.ID, err)
+	if err := CheckCRLSignature(issuer.CAVerifier(), list); err != nil {
+		return nil, fmt.Errorf("the signature of CA %v is invalid: %w", issuer.ca.ID, err)
 	}
-	crl := &CRL{issuerName: p.issuerName, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate, revocationTimes: make(map[mtc.Serial]time.Time)}
+	crl := &CRL{issuerName: issuer.issuerName, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate, revocationTimes: make(map[mtc.Serial]time.Time)}
 	if crl.urls, err = FindCRLScope(list.Extensions); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,11 @@ type Policy struct {
 	// cosigners holds the CA, then the mirrors. All IDs and keys are distinct.
 	cosigners []*mtc.Verifier
 	cache     *signatureCache
+
+	certificate string
+	isReserve   bool
+	// further holds the policies of Trust.FurtherCAs, whose IDs and keys are distinct.
+	further []*Policy
 }
 
 // NewPolicy checks a trust configuration and decodes its keys.
@@ -36,11 +41,17 @@ func NewPolicy(trust *Trust) (*Policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	policy := &Policy{ca, mtc.MarshalIssuerName(ca.ID), trust.Quorum, []*mtc.Verifier{caVerifier}, new(signatureCache)}
+	policy := &Policy{
+		ca: ca, issuerName: mtc.MarshalIssuerName(ca.ID), quorum: trust.Quorum, cosigners: []*mtc.Verifier{caVerifier},
+		cache: new(signatureCache), certificate: trust.CACertificate,
+	}
 	for i, cosigner := range trust.Cosigners {
 		if err := policy.addMirror(cosigner); err != nil {
 			return nil, fmt.Errorf("trust configuration: cosigner %d: %w", i+1, err)
 		}
+	}
+	if err := policy.addFurtherCAs(trust); err != nil {
+		return nil, err
 	}
 	return policy, nil
 }

@@ -29,6 +29,8 @@ type Snapshot struct {
 	Revoked  []RevokedRange   `json:"revoked,omitempty"`
 	// Revocations is nil in a snapshot of version 1.
 	Revocations *Revocations `json:"revocations,omitempty"`
+	// FurtherCAs holds the snapshots of the operator's other CAs. With them, every CAID is required.
+	FurtherCAs []*Snapshot `json:"further_cas,omitempty"`
 }
 
 // LogState is what the next update of one log continues from.
@@ -90,8 +92,13 @@ func ParseSnapshot(data []byte) (*Snapshot, error) {
 	if slices.Equal(snapshot.Subtrees, []TrustedSubtree{{}}) {
 		return nil, errors.New(`snapshot has no "subtrees"`)
 	}
-	if _, err := indexSnapshot(&snapshot); err != nil {
+	if err := snapshot.checkFurtherCAs(); err != nil {
 		return nil, err
+	}
+	for _, part := range append([]*Snapshot{&snapshot}, snapshot.FurtherCAs...) {
+		if _, err := indexSnapshot(part); err != nil {
+			return nil, err
+		}
 	}
 	return &snapshot, nil
 }

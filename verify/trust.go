@@ -13,7 +13,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Trust is a relying party's configuration for one CA, as stored in trust.json.
+// Trust is a relying party's configuration for the CAs of one operator, as stored in trust.json.
 type Trust struct {
 	// CACertificate is the CA certificate in PEM.
 	CACertificate string `json:"ca_certificate"`
@@ -22,6 +22,8 @@ type Trust struct {
 	Cosigners []Cosigner `json:"cosigners"`
 	// AllowZeroQuorum permits a Quorum of 0 with Cosigners, so that the CA's signature alone suffices.
 	AllowZeroQuorum bool `json:"allow_zero_quorum,omitzero"`
+	// FurtherCAs lists the operator's other keys. Quorum and Cosigners apply to each.
+	FurtherCAs []FurtherCA `json:"further_cas,omitempty"`
 }
 
 // Cosigner is a trusted mirror.

@@ -27,10 +27,12 @@ var (
 	ErrUnknownLandmark = fmt.Errorf("%w: unknown landmark", ErrUntrusted)
 )
 
-// Verifier verifies the TLS server certificates of one CA. It is safe for concurrent use.
+// Verifier verifies the TLS server certificates of the CAs of one Trust. It is safe for concurrent use.
 type Verifier struct {
-	policy   *Policy
-	snapshot atomic.Pointer[snapshotIndex] // never nil
+	policy *Policy
+	// cas is policy.ListCAs, and snapshots has an element for each.
+	cas       []*Policy
+	snapshots atomic.Pointer[[]*snapshotIndex] // never nil
 }
 
 // Options holds the parameters of one verification.
@@ -49,6 +51,8 @@ type Options struct {
 type Result struct {
 	// Certificate aliases the DER input.
 	Certificate *x509.Certificate
+	// Serial is unique among the certificates of the CA with the ID Issuer.
+	Issuer      mtc.TrustAnchorID
 	Serial      mtc.Serial
 	LeafHash    mtc.Hash
 	Subtree     mtc.Subtree
@@ -76,7 +80,7 @@ func NewVerifier(trust *Trust, snapshot *Snapshot) (*Verifier, error) {
 // NewVerifier returns a verifier for a snapshot, which may be nil. Verifiers of
 // one Policy share its keys and its cache of verified cosignatures.
 func (p *Policy) NewVerifier(snapshot *Snapshot) (*Verifier, error) {
-	verifier := &Verifier{policy: p}
+	verifier := &Verifier{policy: p, cas: p.ListCAs()}
 	if err := verifier.SetSnapshot(snapshot); err != nil {
 		return nil, err
 	}
@@ -86,22 +90,24 @@ func (p *Policy) NewVerifier(snapshot *Snapshot) (*Verifier, error) {
 // SetSnapshot replaces the snapshot of all later verifications. It refuses one with an older
 // revocation list than the current one's, or with none, and then changes nothing.
 func (v *Verifier) SetSnapshot(snapshot *Snapshot) error {
-	if snapshot == nil {
-		snapshot = &Snapshot{}
-	}
-	if snapshot.CAID != "" && snapshot.CAID != v.policy.ca.ID {
-		return fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", snapshot.CAID, v.policy.ca.ID)
-	}
-	index, err := indexSnapshot(snapshot)
+	parts, err := snapshot.SplitByCA(v.policy)
 	if err != nil {
 		return err
 	}
-	for {
-		current := v.snapshot.Load()
-		if number := index.revocations.Number; current != nil && number < current.revocations.Number {
-			return fmt.Errorf("snapshot has revocation list %d, but the verifier has the later list %d", number, current.revocations.Number)
+	indexes := make([]*snapshotIndex, len(parts))
+	for i, part := range parts {
+		if indexes[i], err = indexSnapshot(part); err != nil {
+			return err
 		}
-		if v.snapshot.CompareAndSwap(current, index) {
+	}
+	for {
+		current := v.snapshots.Load()
+		for i, index := range indexes {
+			if number := index.revocations.Number; current != nil && number < (*current)[i].revocations.Number {
+				return fmt.Errorf("snapshot has revocation list %d, but the verifier has the later list %d", number, (*current)[i].revocations.Number)
+			}
+		}
+		if v.snapshots.CompareAndSwap(current, &indexes) {
 			return nil
 		}
 	}
@@ -111,18 +117,20 @@ func (v *Verifier) SetSnapshot(snapshot *Snapshot) error {
 func (v *Verifier) Policy() *Policy { return v.policy }
 
 // TrustAnchorIDs returns the IDs that a TLS client requests in its trust_anchors
-// extension: the newest landmark group of each log, or the CA ID if the snapshot
+// extension, for each CA: the newest landmark group of each log, or the CA ID if the snapshot
 // has no unexpired landmark, whose number would only identify the client (Section 8.2.1).
 func (v *Verifier) TrustAnchorIDs() []mtc.TrustAnchorID {
 	var ids []mtc.TrustAnchorID
-	landmarks := v.snapshot.Load().latestLandmarks
-	for _, logNumber := range slices.Sorted(maps.Keys(landmarks)) {
-		if latest := landmarks[logNumber]; latest.IsActive(time.Now()) {
-			ids = append(ids, mtc.LandmarkGroupID(v.policy.ca.ID, logNumber, latest.Number))
+	for i, snapshot := range *v.snapshots.Load() {
+		caID, earlierCount := v.cas[i].ca.ID, len(ids)
+		for _, logNumber := range slices.Sorted(maps.Keys(snapshot.latestLandmarks)) {
+			if latest := snapshot.latestLandmarks[logNumber]; latest.IsActive(time.Now()) {
+				ids = append(ids, mtc.LandmarkGroupID(caID, logNumber, latest.Number))
+			}
 		}
-	}
-	if len(ids) == 0 {
-		ids = append(ids, v.policy.ca.ID)
+		if len(ids) == earlierCount {
+			ids = append(ids, caID)
+		}
 	}
 	return ids
 }
@@ -138,20 +146,22 @@ func (v *Verifier) Verify(der []byte, options Options) (*Result, error) {
 	if result.Certificate, err = x509.ParseCertificate(der); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if !bytes.Equal(result.Certificate.RawIssuer, v.policy.issuerName) {
-		return nil, fmt.Errorf("%w: the issuer is %s, not CA %v", ErrUntrusted, describeIssuer(result.Certificate), v.policy.ca.ID)
+	caIndex := v.policy.findIssuerIndex(result.Certificate.RawIssuer)
+	issuer, snapshot := v.cas[caIndex], (*v.snapshots.Load())[caIndex]
+	if !bytes.Equal(result.Certificate.RawIssuer, issuer.issuerName) {
+		return nil, fmt.Errorf("%w: the issuer is %s, not %s", ErrUntrusted, describeIssuer(result.Certificate), v.policy.describeCAs())
 	}
-	snapshot := v.snapshot.Load()
-	if err := v.checkSerial(snapshot, result.Serial); err != nil {
+	result.Issuer = issuer.ca.ID
+	if err := issuer.checkSerial(snapshot, result.Serial); err != nil {
 		return nil, err
 	}
-	if err := v.verifyProof(snapshot, &certificate.Proof, result); err != nil {
+	if err := issuer.verifyProof(snapshot, &certificate.Proof, result); err != nil {
 		return nil, err
 	}
 	if options.Time.IsZero() {
 		options.Time = time.Now()
 	}
-	if err := checkProfile(result.Certificate, v.policy.ca, options); err != nil {
+	if err := checkProfile(result.Certificate, issuer.ca, options); err != nil {
 		return nil, err
 	}
 	if len(options.CRLs) > 0 {
@@ -169,8 +179,8 @@ func describeIssuer(certificate *x509.Certificate) string {
 	return fmt.Sprintf("%q", certificate.Issuer)
 }
 
-func (v *Verifier) checkSerial(snapshot *snapshotIndex, serial mtc.Serial) error {
-	if ca := v.policy.ca; serial < ca.MinSerial || serial > ca.MaxSerial {
+func (p *Policy) checkSerial(snapshot *snapshotIndex, serial mtc.Serial) error {
+	if ca := p.ca; serial < ca.MinSerial || serial > ca.MaxSerial {
 		return fmt.Errorf("%w: %s is outside the CA certificate's range, %s to %s",
 			ErrRevoked, serial.Describe(), ca.MinSerial.Describe(), ca.MaxSerial.Describe())
 	}
@@ -178,13 +188,13 @@ func (v *Verifier) checkSerial(snapshot *snapshotIndex, serial mtc.Serial) error
 }
 
 // verifyProof performs steps 10 to 12 of Section 7.2 and completes result.
-func (v *Verifier) verifyProof(snapshot *snapshotIndex, proof *mtc.Proof, result *Result) (err error) {
+func (p *Policy) verifyProof(snapshot *snapshotIndex, proof *mtc.Proof, result *Result) (err error) {
 	result.SubtreeHash, err = mtc.EvaluateInclusionProof(proof.Subtree, result.Serial.Index(), result.LeafHash, proof.InclusionProof)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	logNumber := result.Serial.LogNumber()
-	_, result.Standalone = proof.FindSignature(v.policy.ca.ID)
+	_, result.Standalone = proof.FindSignature(p.ca.ID)
 	if trusted, found := snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
 		if result.SubtreeHash != trusted.Hash {
 			return fmt.Errorf("%w: the proof gives hash %v for subtree %v, but landmark %d has %v",
@@ -197,6 +207,6 @@ func (v *Verifier) verifyProof(snapshot *snapshotIndex, proof *mtc.Proof, result
 		return fmt.Errorf("%w: the certificate has no cosignature of the CA, and subtree %v of log %d is not in the snapshot; "+
 			"update the snapshot or use the standalone certificate", ErrUnknownLandmark, proof.Subtree, logNumber)
 	}
-	result.Mirrors, err = v.policy.verifySubtree(logNumber, proof, result.SubtreeHash)
+	result.Mirrors, err = p.verifySubtree(logNumber, proof, result.SubtreeHash)
 	return err
 }

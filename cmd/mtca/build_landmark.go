@@ -45,6 +45,7 @@ func (c *buildLandmarkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Certificate, err)
 	}
+	policy = policy.SelectIssuer(certificate)
 	client, err := c.newLogClient(policy.CA(), certificate.Serial.LogNumber())
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ type monitorCommand struct {
 }
 
 func (*monitorCommand) Help() string {
-	return `Downloads the log from the CA and from every mirror, recomputes all hashes, and reports forks, corrupt or withheld data, lagging sources and certificates for watched domains.
+	return `Downloads the log from the CA and from every mirror, recomputes all hashes, and reports forks, corrupt or withheld data, lagging sources and certificates for watched domains. It follows every CA of the trust configuration, and a reserve CA from its first checkpoint; --log-url and --start-index concern the first.
 
 Examples:
 
@@ -58,7 +58,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 			}
 		}
 	}
-	auditor, err := monitor.New(config)
+	auditors, err := monitor.NewGroup(config)
 	if err != nil {
 		return usageError{err}
 	}
@@ -66,12 +66,12 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(1 << 30)
 	if !c.Once {
-		if err := auditor.Run(ctx, c.Interval); ctx.Err() == nil {
+		if err := auditors.Run(ctx, c.Interval); ctx.Err() == nil {
 			return err
 		}
 		return nil // stopped by a signal
 	}
-	problemCount, err := auditor.RunOnce(ctx)
+	problemCount, err := auditors.RunOnce(ctx)
 	if err == nil && problemCount > 0 {
 		return fmt.Errorf("the audit found %d problems", problemCount)
 	}
@@ -133,6 +133,9 @@ func (c *monitorCommand) printEvent(event monitor.Event) error {
 	label := string(event.Kind)
 	if event.Kind.IsProblem() {
 		label = "PROBLEM " + label
+	}
+	if event.CAID != "" {
+		label += ": CA " + event.CAID.String()
 	}
 	_, err := fmt.Printf("%s %s: log %d at %s: %s\n", event.Time.Format(time.RFC3339), label, event.LogNumber, event.Source, escapeText(event.Message))
 	return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ type snapshotCommand struct {
 }
 
 func (*snapshotCommand) Help() string {
-	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. Also stores all revocations, from a current list that the CA signed. After a failure the file is unchanged.
+	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. Also stores all revocations, from a current list that the CA signed. After a failure the file is unchanged. With several CAs, --log-url is that of the first, and the parts of the CAs that did not fail are updated.
 
 Example:
 
@@ -72,14 +73,14 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; not overwriting it", err)
 	}
 	logNumber := policy.CA().MinSerial.LogNumber()
-	if previous != nil && len(previous.Logs) > 0 {
-		logNumber = previous.Logs[len(previous.Logs)-1].LogNumber
+	if parts, err := previous.SplitByCA(policy); err == nil && len(parts[0].Logs) > 0 { // UpdateSnapshot reports the error.
+		logNumber = parts[0].Logs[len(parts[0].Logs)-1].LogNumber
 	}
 	client, err := c.newLogClient(policy.CA(), logNumber)
 	if err != nil {
 		return err
 	}
-	snapshot, err := client.UpdateSnapshot(ctx, policy, previous, logclient.SnapshotOptions{
+	snapshot, updateError := client.UpdateSnapshot(ctx, policy, previous, logclient.SnapshotOptions{
 		MaxLandmarks: int(c.MaxLandmarks),
 		OnSkippedLog: func(logNumber uint16, err error) {
 			fmt.Fprintf(os.Stderr, "mtca: warning: log %d is not updated: %v\n", logNumber, err)
@@ -90,9 +91,12 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 		OnPrunedCheckpoint: func(logNumber uint16, err error) {
 			fmt.Fprintf(os.Stderr, "mtca: warning: reading log %d as a new client, because the tiles of its expired checkpoint are pruned: %v\n", logNumber, err)
 		},
+		OnUnusedReserve: func(caID mtc.TrustAnchorID, err error) {
+			fmt.Fprintf(os.Stderr, "mtca: the reserve CA %v is left out, because it serves no checkpoint: %v\n", caID, err)
+		},
 	})
-	if err != nil {
-		return err
+	if snapshot == nil {
+		return updateError
 	}
 	data, err := snapshot.Marshal()
 	if err != nil {
@@ -101,7 +105,13 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 	if err := c.replaceOutput(original, data); err != nil {
 		return err
 	}
-	return c.printSummary(snapshot)
+	for _, part := range append([]*verify.Snapshot{snapshot}, snapshot.FurtherCAs...) {
+		if len(policy.ListCAs()) > 1 && !c.JSON {
+			fmt.Printf("CA %v:\n", part.CAID)
+		}
+		err = errors.Join(err, c.printSummary(part))
+	}
+	return errors.Join(updateError, err)
 }
 
 // replaceOutput writes data unless another run has replaced the file original, which is nil if there was none.
@@ -139,21 +149,23 @@ func (c *snapshotCommand) loadPrevious() (*verify.Snapshot, error) {
 }
 
 func (c *snapshotCommand) printSummary(snapshot *verify.Snapshot) error {
+	revocations := cmp.Or(snapshot.Revocations, new(verify.Revocations)) // The kept part of a failed CA may have none.
 	if c.JSON {
 		return printJSONLine(struct {
 			File               string            `json:"file"`
+			CAID               mtc.TrustAnchorID `json:"ca_id"`
 			Logs               []verify.LogState `json:"logs"`
 			SubtreeCount       int               `json:"subtree_count"`
 			RevokedRangeCount  int               `json:"revoked_range_count"`
 			RevokedSerialCount uint64            `json:"revoked_serial_count"`
 			RevocationTime     time.Time         `json:"revocation_time"`
-		}{c.Out, snapshot.Logs, len(snapshot.Subtrees), len(snapshot.Revoked), snapshot.Revocations.Serials.Len(), snapshot.Revocations.Time})
+		}{c.Out, snapshot.CAID, snapshot.Logs, len(snapshot.Subtrees), len(snapshot.Revoked), revocations.Serials.Len(), revocations.Time})
 	}
 	for _, log := range snapshot.Logs {
 		fmt.Printf("log %d: verified checkpoint of size %d with root %v\n", log.LogNumber, log.Size, log.Root)
 	}
 	_, err := fmt.Printf("%s: %d landmark subtrees (%d bytes of hashes), %d revoked ranges and %d revoked certificates as of %s\n",
 		escapeText(c.Out), len(snapshot.Subtrees), len(snapshot.Subtrees)*mtc.HashSize, len(snapshot.Revoked),
-		snapshot.Revocations.Serials.Len(), snapshot.Revocations.Time.Format(time.RFC3339))
+		revocations.Serials.Len(), revocations.Time.Format(time.RFC3339))
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -57,10 +58,11 @@ type verdict struct {
 	Valid bool   `json:"valid"`
 	Error string `json:"error,omitempty"`
 
-	Form      string    `json:"form,omitempty"`
-	LogNumber uint16    `json:"log_number,omitzero"`
-	Index     *uint64   `json:"index,omitempty"`
-	NotAfter  time.Time `json:"not_after,omitzero"`
+	Form      string            `json:"form,omitempty"`
+	CAID      mtc.TrustAnchorID `json:"ca_id,omitzero"`
+	LogNumber uint16            `json:"log_number,omitzero"`
+	Index     *uint64           `json:"index,omitempty"`
+	NotAfter  time.Time         `json:"not_after,omitzero"`
 	detail    string
 }
 
@@ -178,13 +180,16 @@ func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string, optio
 		}
 		valid := verdict{
 			File: path, Valid: true, Form: "landmark-relative", detail: fmt.Sprintf("cosigned by the CA and mirrors %v", result.Mirrors),
-			LogNumber: result.Serial.LogNumber(), Index: new(result.Serial.Index()), NotAfter: result.Certificate.NotAfter,
+			CAID: result.Issuer, LogNumber: result.Serial.LogNumber(), Index: new(result.Serial.Index()), NotAfter: result.Certificate.NotAfter,
 		}
 		if result.Standalone {
 			valid.Form = "standalone"
 		}
 		if result.LandmarkRelative {
 			valid.detail = fmt.Sprintf("in landmark %d", result.Landmark)
+		}
+		if len(verifier.Policy().ListCAs()) > 1 {
+			valid.detail = fmt.Sprintf("CA %v, %s", result.Issuer, valid.detail)
 		}
 		verdicts = append(verdicts, valid)
 	}

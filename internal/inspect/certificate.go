@@ -62,7 +62,7 @@ func (i Inspector) describeCertificate(der []byte) (Item, error) {
 		status := i.describeSignature(
 			func(cosigner *mtc.Verifier) bool { return cosigner.ID() == cosignature.CosignerID },
 			func(cosigner *mtc.Verifier) error {
-				return cosigner.VerifySubtree(mtc.LogOrigin(i.Policy.CA().ID, serial.LogNumber()), proof.Subtree, subtreeHash, cosignature.Signature)
+				return cosigner.VerifySubtree(mtc.LogOrigin(i.Policy.SelectIssuer(certificate).CA().ID, serial.LogNumber()), proof.Subtree, subtreeHash, cosignature.Signature)
 			})
 		return fmt.Sprintf("%v, %d bytes, %s", cosignature.CosignerID, len(cosignature.Signature), status)
 	})

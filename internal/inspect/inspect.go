@@ -95,7 +95,13 @@ func (i Inspector) describeEvidence(text []byte) ([]Item, error) {
 	result := "not checked"
 	var equivocators []string
 	if i.Policy != nil {
-		if err := evidence.Verify(i.Policy.CAVerifier()); err != nil {
+		issuer := i.Policy
+		for _, ca := range i.Policy.ListCAs() {
+			if _, err := mtc.ParseLogNumber(ca.CA().ID, smaller.Origin); err == nil {
+				issuer = ca
+			}
+		}
+		if err := evidence.Verify(issuer.CAVerifier()); err != nil {
 			return nil, fmt.Errorf("the evidence proves no fork: %w", err)
 		}
 		result = "proves a fork"
@@ -125,6 +131,9 @@ func (i Inspector) describeSignature(isSigner func(*mtc.Verifier) bool, verifySi
 	}
 }
 
-func (i Inspector) listCosigners() []*mtc.Verifier {
-	return append([]*mtc.Verifier{i.Policy.CAVerifier()}, i.Policy.Mirrors()...)
+func (i Inspector) listCosigners() (cosigners []*mtc.Verifier) {
+	for _, ca := range i.Policy.ListCAs() {
+		cosigners = append(cosigners, ca.CAVerifier())
+	}
+	return append(cosigners, i.Policy.Mirrors()...)
 }

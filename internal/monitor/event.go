@@ -39,6 +39,8 @@ func (k Kind) IsProblem() bool {
 type Event struct {
 	Time time.Time `json:"time"`
 	Kind Kind      `json:"kind"`
+	// CAID is set if the trust configuration has several CAs.
+	CAID mtc.TrustAnchorID `json:"ca_id,omitzero"`
 	// Source is "ca" or "mirror <ID>".
 	Source    string `json:"source"`
 	LogNumber uint16 `json:"log_number"`

@@ -62,6 +62,23 @@ func NewCA(t testing.TB, scheme mtc.Scheme) *CA {
 	return ca
 }
 
+// AddFurtherCA returns the CA 32473.3 with the mirrors of ca, and its server. It adds that CA to ca.Trust and ca.Policy.
+func (ca *CA) AddFurtherCA(isReserve bool) (*CA, *Server) {
+	further := *ca
+	further.Key = testutil.Must(mtc.GenerateKey(ca.Signer.Verifier().Scheme()))
+	further.Signer = testutil.Must(mtc.NewSigner(testutil.Must(mtc.ParseTrustAnchorID("32473.3")), further.Key))
+	server := further.NewServer()
+	certificate := testutil.Must(mtc.CreateCACertificate(mtc.CA{
+		ID: further.Signer.ID(), PublicKey: further.Key.Public(), PrefixURLs: []string{server.URL},
+		NotBefore: ca.Policy.CA().NotBefore, NotAfter: ca.Policy.CA().NotAfter,
+	}))
+	further.Trust = testutil.Must(verify.NewTrust(certificate, 3, ca.Policy.Mirrors()))
+	further.Policy = testutil.Must(verify.NewPolicy(further.Trust))
+	ca.Trust.FurtherCAs = []verify.FurtherCA{{Certificate: further.Trust.CACertificate, IsReserve: isReserve}}
+	ca.Policy = testutil.Must(verify.NewPolicy(ca.Trust))
+	return &further, server
+}
+
 // SelectSigners returns the CA and the mirrors with the given indexes.
 func (ca *CA) SelectSigners(mirrorIndexes ...int) []*mtc.Signer {
 	signers := []*mtc.Signer{ca.Signer}
@@ -79,7 +96,7 @@ func (ca *CA) NewEntry(name string, notBefore time.Time, extraExtensions ...pkix
 	}
 	subjectAltName := pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Critical: true, Value: testutil.Must(asn1.Marshal([]asn1.RawValue{generalName}))}
 	entry := mtc.TBSEntry{
-		Issuer:     mtc.MarshalIssuerName(ID),
+		Issuer:     mtc.MarshalIssuerName(ca.Signer.ID()),
 		NotBefore:  notBefore,
 		NotAfter:   notBefore.Add(Lifetime - time.Second),
 		Extensions: testutil.Must(asn1.Marshal(append([]pkix.Extension{subjectAltName}, extraExtensions...))),

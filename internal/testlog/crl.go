@@ -28,7 +28,7 @@ func (ca *CA) newCRLHandler(view View, defaultNumber uint64) http.Handler {
 			entry := x509.RevocationListEntry{SerialNumber: new(big.Int).SetUint64(uint64(serial)), RevocationTime: thisUpdate}
 			template.RevokedCertificateEntries = append(template.RevokedCertificateEntries, entry)
 		}
-		issuer := &x509.Certificate{RawSubject: mtc.MarshalIssuerName(ID), SubjectKeyId: []byte(ID), KeyUsage: x509.KeyUsageCRLSign}
+		issuer := &x509.Certificate{RawSubject: mtc.MarshalIssuerName(ca.Signer.ID()), SubjectKeyId: []byte(ca.Signer.ID()), KeyUsage: x509.KeyUsageCRLSign}
 		return testutil.Must(x509.CreateRevocationList(rand.Reader, template, issuer, ca.Key))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(signCRL()) })

@@ -39,7 +39,7 @@ func (l *Log) Fork(size uint64) *Log {
 }
 
 // Origin returns the log's origin.
-func (l *Log) Origin() string { return mtc.LogOrigin(ID, l.Number) }
+func (l *Log) Origin() string { return mtc.LogOrigin(l.ca.Signer.ID(), l.Number) }
 
 // Append adds entries and returns the index of the first.
 func (l *Log) Append(entries ...[]byte) uint64 {
@@ -109,5 +109,5 @@ func (l *Log) BuildLandmarkRelative(index uint64) ([]byte, mtc.Properties) {
 	if !found {
 		l.ca.t.Fatalf("no landmark covers index %d", index)
 	}
-	return l.BuildCertificate(index, subtree, nil), mtc.NewLandmarkProperties(ID, l.Number, landmark.Number)
+	return l.BuildCertificate(index, subtree, nil), mtc.NewLandmarkProperties(l.ca.Signer.ID(), l.Number, landmark.Number)
 }
