@@ -6,11 +6,22 @@ import (
 )
 
 // Wait submits work, and blocks until it is admitted or refused: for about 5 s at most.
-func (g *Gate) Wait(work *Work) bool {
+func (g *Gate) Wait(work *Work) bool { return g.WaitUnlessCanceled(work, nil) }
+
+// WaitUnlessCanceled is Wait, but returns false once canceled is closed. The work then stays in its queue.
+func (g *Gate) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
 	waiter := waiterPool.Get().(channelWaiter)
-	defer waiterPool.Put(waiter)
 	verdict := g.Submit(work, waiter, time.Now())
-	return verdict == Admitted || verdict == Queued && <-waiter
+	isAdmitted := verdict == Admitted
+	if verdict == Queued {
+		select {
+		case isAdmitted = <-waiter:
+		case <-canceled:
+			return false // The queue will still resume waiter, so it cannot be reused.
+		}
+	}
+	waiterPool.Put(waiter)
+	return isAdmitted
 }
 
 // Run calls Tick until ctx ends, and sleeps while the budget is hardly used. waitForCPU blocks for as long as a request

@@ -35,6 +35,7 @@ type Connection struct {
 	HasUnreadInput atomic.Bool
 
 	listener     *Listener
+	closed       chan struct{} // closed when tier becomes nil; nil if the listener has no gate
 	requestCount atomic.Int32
 	idleStart    atomic.Int64 // from readClock; see DeferEviction
 
@@ -73,10 +74,11 @@ func (c *Connection) ContinueRequest(cost time.Duration) error {
 	return c.waitForShare(admission.Client{Network: c.Client.Network, Account: 1}, cost)
 }
 
-// waitForShare also ends when the gate gives up, because a refusal would cost as much as most requests.
+// waitForShare also ends when the gate gives up, because a refusal would cost as much as most requests. It ends at
+// an eviction, because the memory of the request is no longer charged.
 func (c *Connection) waitForShare(client admission.Client, cost time.Duration) error {
 	if c.listener.gate != nil && c.tier.Load() == c.listener.public && !c.listener.isPreferred(client) {
-		c.listener.gate.Wait(&admission.Work{Client: client, Kind: admission.Input, Cost: cost})
+		c.listener.gate.WaitUnlessCanceled(&admission.Work{Client: client, Kind: admission.Input, Cost: cost}, c.closed)
 	}
 	if c.tier.Load() == nil {
 		return net.ErrClosed
@@ -152,6 +154,8 @@ func (c *Connection) moveToTier(previous, next *tier) {
 		c.slot = &admission.Holding[*Connection]{Client: c.Client, Owner: c}
 		c.memory = &admission.Holding[*Connection]{Client: c.Client, Owner: c}
 		evicted = append(next.connections.Resize(c.slot, 1), next.memory.Resize(c.memory, c.memorySize)...)
+	} else if c.closed != nil {
+		close(c.closed)
 	}
 }
 

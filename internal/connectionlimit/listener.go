@@ -176,6 +176,9 @@ func (l *Listener) makeRoom(client admission.Client) bool {
 
 func (l *Listener) addConnection(accepted net.Conn, client admission.Client) *Connection {
 	added := &Connection{Conn: accepted, Client: client, listener: l}
+	if l.gate != nil {
+		added.closed = make(chan struct{})
+	}
 	added.idleStart.Store(l.now.Load())
 	if l.isPreemptive {
 		added.limitUnsentBytes()

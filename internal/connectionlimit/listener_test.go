@@ -203,6 +203,29 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheGate(t *testing.T) {
 	})
 }
 
+func TestEvictionEndsTheWaitForTheGate(t *testing.T) {
+	gate := admission.NewGate(1) // Without ticks, it resumes no waiter.
+	gate.Wait(&admission.Work{Cost: time.Hour})
+	listener := NewPreemptiveListener(listenOnLoopback(t), 100, gate)
+	_, accepted := acceptPair(t, listener)
+	result := make(chan error, 1)
+	go func() { result <- accepted.ContinueRequest(time.Second) }()
+	select {
+	case err := <-result:
+		t.Fatalf("ContinueRequest returned %v, expected it to wait for the gate", err)
+	case <-time.After(50 * time.Millisecond):
+	}
+	_ = accepted.AddMemory(MaxMemorySize + 1)
+	select {
+	case err := <-result:
+		if !errors.Is(err, net.ErrClosed) {
+			t.Fatalf("ContinueRequest returned %v, expected net.ErrClosed", err)
+		}
+	case <-time.After(10 * time.Second):
+		t.Fatal("ContinueRequest still waits after the eviction")
+	}
+}
+
 // Otherwise the public would be exempt from the gate behind a proxy that hides addresses. A mirror has listen.uploads for that case.
 func TestProtectedAddressIsPreferredOnlyWithFewConnections(t *testing.T) {
 	listener := NewPreemptiveListener(listenOnLoopback(t), 100, admission.NewGate(1))

@@ -65,7 +65,6 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	return u.receivePackages(writer, func(entryCount int) {
 		m.metrics.entries.Add(float64(entryCount))
 		setReadTimeout(writer, clientTimeout)
-		u.body.share.resetMemory(uploadOverhead)
 	})
 }
 

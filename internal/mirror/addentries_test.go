@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -210,6 +211,24 @@ func TestDecompressionStopsAtFirstInvalidPackage(t *testing.T) {
 	requireStatus(t, c.postStream(mirrorapi.PathAddEntries, body, "gzip"), 422, "")
 	if readSize := body.Size() - int64(body.Len()); readSize > body.Size()/8 {
 		t.Fatalf("the mirror read %d of %d bytes", readSize, body.Size())
+	}
+}
+
+func TestLargePackagesReuseMemory(t *testing.T) {
+	const uploadCount, packageSize = 8, mirrorapi.PackageWidth * (2 + math.MaxUint16)
+	c := newClient(t, 700)
+	c.addCheckpoint(0, 700)
+	body := tilestore.AppendGzipMember(nil, c.buildUpload(0, 700, nil)[0])
+	body = tilestore.AppendGzipMember(body, append(bytes.Repeat([]byte{0xff}, packageSize), 0))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range uploadCount {
+		requireStatus(t, c.postStream(mirrorapi.PathAddEntries, bytes.NewReader(body), "gzip"), 422, "")
+	}
+	runtime.ReadMemStats(&after)
+	// With the race detector, sync.Pool drops a quarter of its items.
+	if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(uploadCount*packageSize*2/3); allocated > limit {
+		t.Fatalf("%d packages of %d bytes allocated %d bytes, expected at most %d", uploadCount, packageSize, allocated, limit)
 	}
 }
 

@@ -103,7 +103,7 @@ func (m *Mirror) callHandler(handler handlerFunc, writer http.ResponseWriter, re
 		return handler(writer, request)
 	}
 	share := &requestShare{ReadCloser: request.Body, connection: connectionlimit.FindConnection(request)}
-	defer share.resetMemory(0)
+	defer share.releaseMemory()
 	charged := *request // net/http inspects the body of the original.
 	charged.Body = share
 	return handler(writer, &charged)

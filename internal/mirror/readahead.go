@@ -9,10 +9,14 @@ import (
 	"heliotrope.example/mtca/internal/workerpool"
 )
 
-// readAheadCount bounds the packages, each of at most maxMemberSize bytes, that wait to be saved.
-const readAheadCount = 8
+// Up to readAheadCount packages wait to be saved. Only the last can exceed maxReadAheadSize bytes.
+const (
+	readAheadCount   = 8
+	maxReadAheadSize = 1 << 20
+)
 
-// readPackages iterates over the packages of an upload, up to the first that cannot be read.
+// readPackages iterates over the packages of an upload, up to the first that cannot be read. Each is valid during
+// its iteration.
 //
 // A round waits for decompression, hashing and storing, so the first two run ahead on other goroutines
 // (journal/mirror-uploads.md). If the caller stops early, interruptRead must make a blocked read of
@@ -26,11 +30,13 @@ func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead 
 		go func() {
 			defer close(packages)
 			for position := range header.Packages() {
-				received := &entryPackage{PackageRange: position}
+				received := &entryPackage{PackageRange: position, share: b.share}
 				readError = workerpool.CatchPanic(func() error { return b.readPackage(received) })
 				if readError != nil {
+					received.release()
 					return
 				}
+				isLarge := received.size > maxReadAheadSize
 				unsaved.Add(1)
 				hashed := make(chan *entryPackage, 1)
 				go func() {
@@ -39,7 +45,7 @@ func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead 
 				}()
 				packages <- hashed
 				// Nothing is read ahead for a client that has proven nothing, or past a large package.
-				if position.FirstIndex == header.Start || received.size > maxMemberSize {
+				if position.FirstIndex == header.Start || isLarge {
 					unsaved.Wait()
 				}
 				if isStopped.Load() {
@@ -48,10 +54,12 @@ func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead 
 			}
 		}()
 		for hashed := range packages {
-			if received := <-hashed; !isStopped.Load() && !yield(received, nil) {
+			received := <-hashed
+			if !isStopped.Load() && !yield(received, nil) {
 				isStopped.Store(true)
 				interruptRead()
 			}
+			received.release()
 			unsaved.Done()
 		}
 		if readError != nil && !isStopped.Load() {

@@ -25,33 +25,39 @@ type requestShare struct {
 // getShare returns the share that Mirror.callHandler gave a POST request.
 func getShare(request *http.Request) *requestShare { return request.Body.(*requestShare) }
 
-// Read implements io.Reader.
+// Read implements io.Reader for a caller that keeps the whole body in memory.
 func (s *requestShare) Read(destination []byte) (int, error) {
+	count, err := s.readUnbuffered(destination)
+	s.addMemory(count)
+	return count, err
+}
+
+// readUnbuffered is Read for a caller that charges for its own buffers.
+func (s *requestShare) readUnbuffered(destination []byte) (int, error) {
 	count, err := s.ReadCloser.Read(destination)
-	if shareErr := s.addBytes(count); shareErr != nil {
+	if shareErr := s.addWork(count); shareErr != nil {
 		return 0, shareErr
 	}
 	return count, err
 }
 
-// addBytes charges for bytes that were read or decompressed. It returns an error if the connection is closed.
-func (s *requestShare) addBytes(count int) error {
-	if s.connection == nil || count == 0 {
+// addWork charges the CPU time of bytes that were read or decompressed. It returns an error if the connection is closed.
+func (s *requestShare) addWork(byteCount int) error {
+	if s.connection == nil || byteCount == 0 {
 		return nil
 	}
-	s.memorySize.Add(int64(count))
-	if err := s.connection.AddMemory(count); err != nil {
-		return err
-	}
-	return s.connection.ContinueRequest(time.Duration(count) * byteCost)
+	return s.connection.ContinueRequest(time.Duration(byteCount) * byteCost)
 }
 
-// resetMemory replaces the request's charge for memory by size.
-func (s *requestShare) resetMemory(size int) {
-	if s.connection != nil {
-		_ = s.connection.AddMemory(size - int(s.memorySize.Swap(int64(size)))) // A closed connection fails the next read.
+// addMemory changes the request's charge for memory. If that evicts the connection, the next addWork fails.
+func (s *requestShare) addMemory(change int) {
+	if s.connection != nil && change != 0 {
+		s.memorySize.Add(int64(change))
+		_ = s.connection.AddMemory(change)
 	}
 }
+
+func (s *requestShare) releaseMemory() { s.addMemory(-int(s.memorySize.Load())) }
 
 // protect exempts the connection from the competition, for later requests too.
 func (s *requestShare) protect() {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -124,14 +125,15 @@ func FuzzUpload(f *testing.F) {
 		}
 		encoded := header.Marshal()
 		for position := range header.Packages() {
-			if encoded, err = ReadBundle(encoded, reader, position.EntryCount()); err != nil {
+			entries, err := ReadEntries(reader, position.EntryCount(), AllocateEntry)
+			if err != nil {
 				return
 			}
 			proof, err := ReadProof(reader)
 			if err != nil {
 				return
 			}
-			encoded = AppendProof(encoded, proof)
+			encoded = AppendProof(tilestore.EncodeBundle(encoded, entries), proof)
 		}
 		if consumed := body[:len(body)-reader.Len()]; !bytes.Equal(encoded, consumed) {
 			t.Fatalf("%x is encoded as %x", consumed, encoded)

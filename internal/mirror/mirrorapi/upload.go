@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 	"math"
-	"slices"
 
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -36,15 +35,15 @@ func (h *UploadHeader) Marshal() []byte {
 
 // ReadUploadHeader reads exactly the header from body.
 func ReadUploadHeader(body io.Reader) (*UploadHeader, error) {
-	originSize, err := appendRead(nil, body, 1)
+	originSize, err := readBytes(body, 1)
 	if err != nil {
 		return nil, fmt.Errorf("read log_origin_size: %w", err)
 	}
-	origin, err := appendRead(nil, body, int(originSize[0]))
+	origin, err := readBytes(body, int(originSize[0]))
 	if err != nil {
 		return nil, fmt.Errorf("read log_origin of %d bytes: %w", originSize[0], err)
 	}
-	fields, err := appendRead(nil, body, 8+8+2)
+	fields, err := readBytes(body, 8+8+2)
 	if err != nil {
 		return nil, fmt.Errorf("read upload_start, upload_end and ticket_size: %w", err)
 	}
@@ -53,7 +52,7 @@ func ReadUploadHeader(body io.Reader) (*UploadHeader, error) {
 		return nil, fmt.Errorf("upload_start %d exceeds upload_end %d", header.Start, header.End)
 	}
 	ticketSize := int(binary.BigEndian.Uint16(fields[16:]))
-	if header.Ticket, err = appendRead(nil, body, ticketSize); err != nil {
+	if header.Ticket, err = readBytes(body, ticketSize); err != nil {
 		return nil, fmt.Errorf("read ticket of %d bytes: %w", ticketSize, err)
 	}
 	return header, nil
@@ -99,36 +98,42 @@ func AppendProof(dst []byte, proof []mtc.Hash) []byte {
 
 // ReadProof reads exactly the proof of a package from body.
 func ReadProof(body io.Reader) ([]mtc.Hash, error) {
-	count, err := appendRead(nil, body, 1)
+	count, err := readBytes(body, 1)
 	if err != nil {
 		return nil, fmt.Errorf("read num_hashes: %w", err)
 	}
 	if count[0] > MaxProofLength {
 		return nil, fmt.Errorf("num_hashes is %d, limit is %d", count[0], MaxProofLength)
 	}
-	hashes, err := appendRead(nil, body, int(count[0])*mtc.HashSize)
+	hashes, err := readBytes(body, int(count[0])*mtc.HashSize)
 	if err != nil {
 		return nil, fmt.Errorf("read %d proof hashes: %w", count[0], err)
 	}
 	return mtc.AppendHashes(nil, hashes), nil
 }
 
-// ReadBundle reads exactly the entries of a package from body and appends them, still
-// length-prefixed, to dst. A full package has at most 16 MiB.
-func ReadBundle(dst []byte, body io.Reader, entryCount int) (_ []byte, err error) {
-	for index := range entryCount {
-		if dst, err = appendRead(dst, body, 2); err == nil {
-			dst, err = appendRead(dst, body, int(binary.BigEndian.Uint16(dst[len(dst)-2:])))
+// ReadEntries reads exactly the entries of a package from body, at most 16 MiB. It stores each in the slice of its
+// size that allocate returns.
+func ReadEntries(body io.Reader, entryCount int, allocate func(size int) []byte) ([][]byte, error) {
+	entries, prefix := make([][]byte, entryCount), make([]byte, 2)
+	for index := range entries {
+		_, err := io.ReadFull(body, prefix)
+		if err == nil {
+			entries[index] = allocate(int(binary.BigEndian.Uint16(prefix)))
+			_, err = io.ReadFull(body, entries[index])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read entry %d of %d: %w", index+1, entryCount, err)
 		}
 	}
-	return dst, nil
+	return entries, nil
 }
 
-func appendRead(dst []byte, source io.Reader, size int) ([]byte, error) {
-	dst = slices.Grow(dst, size)
-	count, err := io.ReadFull(source, dst[len(dst):len(dst)+size])
-	return dst[:len(dst)+count], err
+// AllocateEntry is the allocator of ReadEntries for a caller that reuses no memory.
+func AllocateEntry(size int) []byte { return make([]byte, size) }
+
+func readBytes(source io.Reader, size int) ([]byte, error) {
+	data := make([]byte, size)
+	_, err := io.ReadFull(source, data)
+	return data, err
 }

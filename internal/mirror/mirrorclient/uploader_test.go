@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -44,13 +45,13 @@ func limitUploads(t *testing.T, m *mirrortest.Mirror, limit func(entryCount int)
 			testutil.RequireNoError(t, err)
 			parts, entryCount := [][]byte{header.Marshal()}, 0
 			for position := range header.Packages() {
-				bundle, err := mirrorapi.ReadBundle(nil, body, position.EntryCount())
+				entries, err := mirrorapi.ReadEntries(body, position.EntryCount(), mirrorapi.AllocateEntry)
 				if err != nil {
 					break
 				}
 				proof, err := mirrorapi.ReadProof(body)
 				testutil.RequireNoError(t, err)
-				parts, entryCount = append(parts, mirrorapi.AppendProof(bundle, proof)), entryCount+position.EntryCount()
+				parts, entryCount = append(parts, mirrorapi.AppendProof(tilestore.EncodeBundle(nil, entries), proof)), entryCount+position.EntryCount()
 			}
 			packageCount := limit(entryCount)
 			if packageCount < 0 {

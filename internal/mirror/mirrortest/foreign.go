@@ -210,15 +210,12 @@ func (l *foreignLog) extend(leafHashes []mtc.Hash) {
 }
 
 func readPackage(body io.Reader, entryCount int) (leafHashes, proof []mtc.Hash, err error) {
-	for range entryCount {
-		prefixed, err := mirrorapi.ReadBundle(nil, body, 1)
-		if err != nil {
-			return nil, nil, err
-		}
-		leafHashes = append(leafHashes, mtc.HashLeaf(prefixed[2:]))
+	entries, err := mirrorapi.ReadEntries(body, entryCount, mirrorapi.AllocateEntry)
+	if err != nil {
+		return nil, nil, err
 	}
 	proof, err = mirrorapi.ReadProof(body)
-	return leafHashes, proof, err
+	return tilestore.HashEntries(entries), proof, err
 }
 
 func (m *ForeignMirror) signSubtree(body []byte) (statusCode int, response []byte) {
