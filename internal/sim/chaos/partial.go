@@ -14,9 +14,8 @@ const outageShardCount, deadShardIndex = 4, 3
 
 // ShardOutageOrders divides the correct orders by their relation to the shard that the scenario shard-outage kills.
 type ShardOutageOrders struct {
-	// That shard stores the account of UnreachableAccountCount orders, and the replaced certificate of UnreachableCertificateCount others.
-	UnreachableAccountCount     int64 `json:"unreachable_account_count"`
-	UnreachableCertificateCount int64 `json:"unreachable_certificate_count"`
+	// That shard stores the account of UnreachableAccountCount orders.
+	UnreachableAccountCount int64 `json:"unreachable_account_count"`
 	// ReachableCount is the rest, of which OnTimeCount finished within 10 s.
 	ReachableCount int64 `json:"reachable_count"`
 	OnTimeCount    int64 `json:"on_time_count"`
@@ -28,8 +27,6 @@ func (o *ShardOutageOrders) addOrder(order load.OrderResult) {
 	switch {
 	case id.Shard() == deadShardIndex:
 		atomic.AddInt64(&o.UnreachableAccountCount, 1)
-	case order.RenewedIdentifier != nil && shardapi.PlaceByName(*order.RenewedIdentifier).SelectShard(outageShardCount) == deadShardIndex:
-		atomic.AddInt64(&o.UnreachableCertificateCount, 1)
 	case order.IsOnTime:
 		atomic.AddInt64(&o.OnTimeCount, 1)
 		fallthrough
@@ -51,11 +48,11 @@ func writeCutOffFrontends(w *scriptWriter) {
 	w.addStep("pairwise-partition frontend-1,shard-1 %[1]s & pairwise-partition frontend-2,shard-2 %[1]s", duration)
 }
 
-func requireLatencyTargetWithReachableData() criterion {
-	return criterion{"99% of the orders whose account and replaced certificate are reachable finish within 10s", true, func(r *Result) (bool, string) {
+func requireLatencyTargetWithReachableAccounts() criterion {
+	return criterion{"99% of the orders whose account is reachable finish within 10s", true, func(r *Result) (bool, string) {
 		orders := r.ShardOutageOrders
 		fraction := float64(orders.OnTimeCount) / float64(orders.ReachableCount)
-		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d, beside %d of unreachable accounts and %d of unreachable certificates",
-			100*fraction, orders.ReachableCount, orders.UnreachableAccountCount, orders.UnreachableCertificateCount)
+		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d, beside %d of unreachable accounts",
+			100*fraction, orders.ReachableCount, orders.UnreachableAccountCount)
 	}}
 }

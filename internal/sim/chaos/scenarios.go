@@ -89,7 +89,7 @@ func listScenarios() map[string]scenarioDefinition {
 			limitHandoverTime(5 * time.Second), limitDeliveryGap(5 * time.Second), requireLatencyTarget(), limitLeaderChanges(3),
 		}},
 		"shard-outage": {writeScript: writeShardOutage, devFlags: []string{fmt.Sprint("--shards=", outageShardCount)}, criteria: []criterion{
-			requireLatencyTargetWithReachableData(), limitRequestTime(6 * time.Second),
+			requireLatencyTargetWithReachableAccounts(), limitRequestTime(6 * time.Second),
 		}},
 		"cut-off-frontends": {writeScript: writeCutOffFrontends, criteria: []criterion{requireLatencyTarget(), limitRequestTime(6 * time.Second)}},
 		"archive-faults":    {writeScript: writeArchiveFaults, devFlags: oneShard, criteria: []criterion{limitDeliveryGap(4 * time.Second)}},
