@@ -21,7 +21,7 @@ I expected the existing rule, one handshake for each order while requests wait, 
 handshakes a second for 400 orders. Admitting handshakes only while few orders wait has the same dead time, and a window of outstanding connections can be filled by silent ones; neither was built.
 
 The generator's client repeated a request three times at once after any lost connection, which is meant for an idle one that the server has closed. With resets that made 11 connections for each certificate.
-It no longer does so after a reset in the handshake. A real client that does pays only 16 µs more each time.
+I made it stop after a reset in the handshake, and the figures on this page are of that generator. That flattered them, and was [reverted](generator-and-real-clients.md).
 
 A short queue of handshakes, with resets at once, was tried in the model and dropped: a client that retries then costs a reset every 250 ms, whereas one that waits costs nothing.
 

@@ -25,10 +25,6 @@ const (
 	maxConnectionRetries = 3
 )
 
-// ErrHandshakeReset marks the error of a Transport whose new connection was reset. An overloaded server refuses in that way, so
-// the request is not repeated at once.
-var ErrHandshakeReset = errors.New("the server reset a new connection")
-
 // Client sends requests, one at a time, for any number of accounts. It is not safe for concurrent
 // use. An error that the server reported wraps an *acme.Problem.
 type Client struct {
@@ -199,7 +195,7 @@ func (c *Client) repeatRequest(ctx context.Context, attempt func() (*Response, e
 		case isProblem && problem.Type == acme.BadNonce && nonceRetries < maxNonceRetries:
 			nonceRetries++
 			continue
-		case connectionFailed && connectionRetries < maxConnectionRetries && !errors.Is(err, ErrHandshakeReset):
+		case connectionFailed && connectionRetries < maxConnectionRetries:
 			connectionRetries++
 			continue
 		case c.Retry && isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError):

@@ -34,6 +34,7 @@ type plannedOrder struct {
 	state         *acmeclient.Order // nil until the server acknowledges the order
 	reused        bool              // the order was ready when created
 	paused        time.Duration     // what the client slept whatever the server said
+	resetTime     time.Time         // as in subscriber
 	publicKeyInfo []byte
 	issued        issuedCertificate
 	alternateURL  string
@@ -72,6 +73,7 @@ func (g *Generator) performOrder(ctx context.Context, order *plannedOrder, retry
 	s := g.subscribers.acquireSubscriberAvoiding(order.clientType, retry, order.lastFrontend)
 	defer g.subscribers.releaseSubscriber(s)
 	err := g.obtainCertificate(orderCtx, s, order)
+	order.resetTime = s.resetTime
 	count(err)
 	if err == nil && (s.profile.checksNewCertificate || order.willBeRenewed) {
 		ctx, cancel := context.WithTimeout(ctx, g.config.OrderTimeout)

@@ -77,7 +77,7 @@ type Tally struct {
 	Latencies Histogram         `json:"latency_histogram"`
 	// Late counts the issued orders that took longer than 10 s.
 	Late int64 `json:"late"`
-	// PromptRefusals counts the orders that ended with a refusal or a reset within 6 s of their arrival. Only Report.Orders has it.
+	// PromptRefusals counts the missed orders that got a refusal or their first reset within 6 s of their arrival. Only Report.Orders has it.
 	PromptRefusals int64 `json:"prompt_refusals,omitzero"`
 }
 
@@ -175,7 +175,8 @@ func (s *statistics) recordOrder(order *plannedOrder, outcome Outcome, err error
 	switch {
 	case isOrdinary:
 		s.report.Orders.addOrder(outcome, latency)
-		if (outcome == OutcomeRefused || isReset(err)) && latency <= refusalTarget {
+		hasPromptReset := !order.resetTime.IsZero() && order.resetTime.Sub(order.scheduled) <= refusalTarget
+		if outcome == OutcomeRefused && latency <= refusalTarget || outcome != OutcomeIssued && hasPromptReset {
 			s.report.Orders.PromptRefusals++
 		}
 		s.report.WithoutPauses.addOrder(outcome, latency-order.paused)

@@ -95,7 +95,6 @@ func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline
 	defer func() {
 		if isReset(err) {
 			f.traffic.resets.Add(1)
-			err = fmt.Errorf("%w: %w", acmeclient.ErrHandshakeReset, err)
 		}
 	}()
 	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
@@ -147,6 +146,8 @@ type subscriber struct {
 	http2        http2Transport
 	// mayHaveRepeated means that the server may have processed a request of this order whose success was not seen.
 	mayHaveRepeated bool
+	// resetTime is when the server first reset a connection of this order, or zero.
+	resetTime time.Time
 	// isProbe means that the requests are those of probes.go, and no steps of an order.
 	isProbe bool
 }
@@ -183,6 +184,9 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 			frontend.nextTrial.Store(0)
 		}
 		return response, nil
+	}
+	if s.resetTime.IsZero() && isReset(err) {
+		s.resetTime = time.Now()
 	}
 	if elapsed >= frontend.requestTimeout {
 		frontend.traffic.timeouts.Add(1)
@@ -294,7 +298,7 @@ func (p *subscriberPool) acquireSubscriberAvoiding(clientType ClientType, retry 
 		s.selectFrontend(s.primaryIndex)
 	}
 	s.Retry, s.Directory, s.mayHaveRepeated = retry, p.directory, false
-	s.isProbe = false
+	s.isProbe, s.resetTime = false, time.Time{}
 	return s
 }
 
