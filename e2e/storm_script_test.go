@@ -53,7 +53,7 @@ func TestStormScriptRunsAndChecksAStorm(t *testing.T) {
 	runStep("populate", "--size=1000")
 	runStep("fetch")
 	runStep("start")
-	startTime := time.Now().Add(5 * time.Second)
+	startTime := time.Now().Add(20 * time.Second) // The generators must end their setup by then.
 	output := runStep("run", fmt.Sprint("--start-at=", startTime.Unix()), "--rate=10", "--warm-up=2", "--duration=5", "--kill=1:sequencer", "--restart-delay=1",
 		"--load-flag=--hang-fraction=0", "--load-flag=--order-timeout=20s")
 	output += runStep("report")

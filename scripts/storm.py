@@ -222,6 +222,10 @@ mirrors = {format_nodes("mirror", format_mirror)}
         """Offer the load from --start-at on, audit the log, inject the --kill faults, and measure each machine's CPU time."""
         arguments, generators = self.arguments, self.hosts["generator"]
         start_time = arguments.start_at + arguments.warm_up
+        for name in "load.json", "machine.json":
+            (self.directory / name).unlink(missing_ok=True)
+        for path in self.directory.glob("history/clients-*"):  # The check needs the histories of earlier runs too.
+            path.rename(path.with_name(f"before-{arguments.start_at}-{path.name}"))
         tasks = [lambda: self.measure_machine(start_time, start_time + arguments.duration)]
         tasks += [lambda fault=fault: self.inject_fault(start_time, fault) for fault in arguments.kill]
         if self.host in generators:
@@ -339,7 +343,7 @@ def read_start_time(process_id):
 def fetch_status(node):
     """Returns an empty status for a node that does not respond."""
     try:
-        with urllib.request.urlopen(f"http://{node.host}:{node.port + 1}/status", timeout=1) as response:
+        with urllib.request.urlopen(f"http://{node.host}:{node.port + 1}/status", timeout=5) as response:
             return json.load(response)
     except OSError:
         return {}
