@@ -21,7 +21,7 @@ import urllib.request
 
 ROLES = ("source", "sequencer", "shard", "archive", "frontend", "reader", "mirror", "generator", "auditor")
 REPLICA_COUNT = 3
-DOWNLOAD_TIMEOUT_SECONDS = 600
+DOWNLOAD_TIMEOUT_SECONDS = 1800
 
 # A node has the ports from its own on: internal RPC or a mirror's recording proxy, status, and public.
 Node = collections.namedtuple("Node", "name group host port")
@@ -295,14 +295,14 @@ mirrors = {format_nodes("mirror", format_mirror)}
     def check(self):
         """Check each copy of the log on its own machine, and all histories on the first generator's. This ends the recording proxies."""
         copies = self.list_nodes("reader") + self.list_nodes("mirror")
-        flags = ["--trust", self.node_directory / "trust.json", "--start-index", self.read_population_size(), "--reader", ",".join(self.list_reader_urls())]
+        flags = ["--trust", self.node_directory / "trust.json", "--start-index", self.read_population_size(), "--reader", ",".join(self.list_reader_urls()), "--timeout=5m"]
         flags += [f"--mirror={node.name}=http://{node.host}:{node.port + 2}" for node in self.list_nodes("mirror")] + self.arguments.check_flag
-        for node in self.local_nodes:
-            self.stop_process(f"proxy-{node.name}", signal.SIGTERM)
-        self.publish_file_list("history.json", self.directory / "history")
         for number, node in enumerate(copies):
             if node.host == self.host and number > 0:
                 self.run_simulator("check", *flags, "--copy", number, "--json", self.directory / f"check-{number}.json", must_succeed=False)
+        for node in self.local_nodes:  # Only now, because a lagging mirror receives its checkpoint through its proxy.
+            self.stop_process(f"proxy-{node.name}", signal.SIGTERM)
+        self.publish_file_list("history.json", self.directory / "history")
         if self.host == self.hosts["generator"][0]:
             for host in set(self.hosts["generator"] + self.hosts["mirror"]) - {self.host}:
                 for path, _ in self.download_json(host, "history.json"):
