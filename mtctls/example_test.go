@@ -36,7 +36,10 @@ func Example() {
 	dialer := &mtctls.Dialer{Verifier: verifier, ServerName: "example.test"}
 	client := &http.Client{Transport: &http.Transport{DialTLSContext: dialer.DialContext, DisableKeepAlives: true}}
 	fetchPage := func() {
-		response := must(client.Get("https://" + listener.Addr().String()))
+		response, err := client.Get("https://" + listener.Addr().String())
+		if err != nil {
+			log.Panic(err)
+		}
 		defer response.Body.Close()
 		fmt.Printf("%s, with a certificate under 1 KB: %v\n", must(io.ReadAll(response.Body)), len(response.TLS.PeerCertificates[0].Raw) < 1000)
 	}
