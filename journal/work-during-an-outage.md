@@ -37,7 +37,22 @@ certbot ignores `Retry-After` and polls every second, so a poll that comes early
 
 Closing a waiting client's connection was rejected, because its poll would then need a handshake. It is merely evictable after 2 s.
 
+### Short outages
+
+That rule was tuned on one outage of 30 s, and was wrong for shorter ones. On separate machines at 1,800 renewals/s, a cut of 3 mirrors for 10 s stalled the log for 15 s. Orders then finished up to 17 s after its
+return, on frontends with CPU time to spare, and 1,865 exceeded the clients' timeout of 30 s.
+
+| Rule, on paper unless chosen | Result |
+|---|---|
+| Postpone only while requests wait at the gate | Polls then take all spare CPU time, and an unlucky order gets 20 s in any outage. |
+| Postpone from a later stall, by a fixed delay | All waiting orders poll within 5.5 s of that moment, and return as one wave of 3 times the arrival rate. |
+| **Hold up to a number of polls for each CPU; give the others a fixed second in a period of 6, 12 or 24 s** | The order's ID selects that second, so the polls are even by construction. At 400 orders/s for each CPU, all of a stall of 10 s are held. |
+
+A held request used to wait at the shard, in three calls of up to 2 s. During a stall it now waits at the frontend, until a probe shows progress, which adds up to 250 ms.
+
 ## Results
+
+These are of the rule with 1.25 to 1.5 times the stall.
 
 `mirror-backlog`, 30 s without a quorum:
 

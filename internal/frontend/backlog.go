@@ -17,15 +17,13 @@ import (
 // the backlog of their shard (journal/work-during-an-outage.md). Each probe of a shard reports for how long that backlog has stalled:
 //
 //   - A finalization is held for holdTimeout in any case, so an order that arrives after the stall is never postponed.
-//   - After that, the Retry-After of the order grows with the stall. A poll that observes it gets its response at once,
+//   - Polls are held too, and their orders end with the stall, unless the frontend holds more than it can afford.
+//   - Further orders are postponed: each has one poll in a period that grows with the stall. That poll gets its response at once,
 //     and the client then occupies nothing but an idle connection.
 //   - A poll that comes earlier is held, which is the only way to slow down a client that ignores Retry-After, such as certbot.
 //   - Once the backlog of every shard is full, newOrder is rejected before its signature is checked.
 
 const (
-	// maxPollDelay bounds the time from the end of a stall until the last client has its certificate. The downloads of a
-	// backlog are spread over that time, in which they need about the CPU time that peak load leaves.
-	maxPollDelay = 24 * time.Second
 	// A shorter stall than minPostponingStall is probably a failover.
 	minPostponingStall = 4 * time.Second
 	// A full backlog shows an outage of over a minute.
@@ -33,6 +31,19 @@ const (
 
 	pollScheduleSize = 1 << 18
 )
+
+// pollPolicy applies from a stall of minStallTime.
+type pollPolicy struct {
+	minStallTime time.Duration
+	// heldPerCPU bounds the held polls. Each costs a request every 5.5 s, and all of them download together after the stall.
+	heldPerCPU int64
+	// periodSeconds spreads the other downloads, so that they need about the CPU time that peak load leaves. Each period
+	// divides the next, so a change keeps the polls even.
+	periodSeconds int64
+}
+
+// pollPolicies is sorted by descending minStallTime.
+var pollPolicies = [...]pollPolicy{{20 * time.Second, 256, 24}, {14 * time.Second, 256, 12}, {minPostponingStall, 2048, 6}}
 
 // pollSchedule holds the times from which the polls of postponed orders are due. It is direct-mapped by the random part of the
 // order ID. An entry has 32 further bits of the ID, and the time in Unix seconds. A poll without an entry counts as due.
@@ -62,22 +73,43 @@ func (f *Frontend) getStallTime(state *shardapi.OrderState) time.Duration {
 	return f.settings.Load().routes[state.Order.ID.Shard()].GetBacklog().StallTime
 }
 
-// shouldHoldPoll reports false if a hold would probably end without a result, and the client observes Retry-After.
-func (f *Frontend) shouldHoldPoll(state *shardapi.OrderState) bool {
-	return f.getStallTime(state) < holdTimeout || !f.polls.isDue(state.Order.ID, time.Now())
+// selectPollPeriod returns the seconds between two polls of the order of state, or 0 if its polls are held.
+func (f *Frontend) selectPollPeriod(state *shardapi.OrderState) int64 {
+	stallTime := f.getStallTime(state)
+	index := slices.IndexFunc(pollPolicies[:], func(policy pollPolicy) bool { return stallTime >= policy.minStallTime })
+	if index < 0 || f.heldPollCount.Load() < pollPolicies[index].heldPerCPU*f.cpuCount {
+		return 0
+	}
+	return pollPolicies[index].periodSeconds
+}
+
+// holdPoll is holdOrder unless the order is postponed, and the client observes Retry-After.
+func (f *Frontend) holdPoll(e *exchange, state *shardapi.OrderState) *shardapi.OrderState {
+	if f.selectPollPeriod(state) > 0 && f.polls.isDue(state.Order.ID, time.Now()) {
+		return state
+	}
+	f.heldPollCount.Add(1)
+	defer f.heldPollCount.Add(-1)
+	return f.holdOrder(e, state)
+}
+
+// waitForBacklog reports false if the backlog with the entry of state has stalled, and does not advance within the hold time of e.
+// That wait costs the shard nothing, unlike one in GetOrder.
+func (f *Frontend) waitForBacklog(e *exchange, state *shardapi.OrderState) bool {
+	return f.getStallTime(state) < routing.MinStallTime || f.settings.Load().routes[state.Order.ID.Shard()].WaitForBacklog(e.getHoldTime())
 }
 
 // schedulePoll returns the Retry-After, in seconds, of an order whose status is processing.
 func (f *Frontend) schedulePoll(state *shardapi.OrderState) int {
-	stallTime := f.getStallTime(state)
-	if stallTime < minPostponingStall {
+	period := f.selectPollPeriod(state)
+	if period == 0 {
 		return 1
 	}
-	// With a narrow range, the polls of a backlog arrive at an even rate, as its orders did.
-	limit := int(min(stallTime*3/2, maxPollDelay) / time.Second)
-	seconds := limit - rand.IntN(limit/6+1)
-	f.polls.setDueTime(state.Order.ID, time.Now().Add(time.Duration(seconds)*time.Second))
-	return seconds
+	// The random part of the ID selects the order's second of the period, so that polls arrive at an even rate on all frontends.
+	now := time.Now()
+	seconds := period - (now.Unix()+int64(binary.BigEndian.Uint16(state.Order.ID[12:])))%period
+	f.polls.setDueTime(state.Order.ID, now.Add(time.Duration(seconds)*time.Second))
+	return int(seconds)
 }
 
 // isBacklogFull reports whether every shard would reject a new order.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,13 +21,18 @@ import (
 )
 
 // startBacklogFrontend returns a frontend with a shard for each of backlogs, and a function that posts a signed request to it. Every
-// order is processing, unless the frontend asks the shard to hold its reply.
-func startBacklogFrontend(t *testing.T, backlogs ...shardapi.Backlog) (*Frontend, func(path, payload string) *httpsserver.Response) {
+// order is processing, unless the frontend asks the shard to hold its reply. A stall ends once the frontend holds one more poll than heldCount.
+func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Backlog) (*Frontend, func(path, payload string) *httpsserver.Response) {
 	key := generateKey()
+	var started atomic.Pointer[Frontend]
 	var shards []rpc.Caller
 	for _, backlog := range backlogs {
 		mux := rpc.NewMux()
 		answerWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
+			backlog := backlog
+			if frontend := started.Load(); frontend != nil && frontend.heldPollCount.Load() > heldCount {
+				backlog.StallTime = 0
+			}
 			return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))}, Backlog: backlog}
 		})
 		answerWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
@@ -49,6 +56,8 @@ func startBacklogFrontend(t *testing.T, backlogs ...shardapi.Backlog) (*Frontend
 		}
 		return nil
 	})
+	frontend.heldPollCount.Store(heldCount)
+	started.Store(frontend)
 	client := &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}}
 	account := testutil.Must(acmeclient.NewAccount(key))
 	account.URL = frontend.urls.formatAccount(pathAccount, shardapi.AccountID{})
@@ -72,35 +81,61 @@ func decodeOrderStatus(t *testing.T, response *httpsserver.Response) acme.Status
 
 func newOrderPath() string { return pathOrder + "/" + shardapi.NewOrderID(0, time.Now()).String() }
 
-func TestRetryAfterOfAPollGrowsWithTheStall(t *testing.T) {
+// manyPolls exceeds the polls that any frontend holds.
+const manyPolls = 1 << 30
+
+func TestPostponedPollsAreSpreadOverAPeriodThatGrowsWithTheStall(t *testing.T) {
 	t.Parallel()
-	for stallTime, expected := range map[time.Duration][2]int{6 * time.Second: {8, 9}, 12 * time.Second: {15, 18}, time.Hour: {20, 24}} {
-		_, post := startBacklogFrontend(t, shardapi.Backlog{StallTime: stallTime})
-		for range 50 {
+	for stallTime, period := range map[time.Duration]int{10 * time.Second: 6, 15 * time.Second: 12, time.Hour: 24} {
+		_, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: stallTime})
+		const meanCount = 60
+		counts := make([]int, period)
+		for range meanCount * period {
 			response := post(newOrderPath(), "")
-			if status, seconds := decodeOrderStatus(t, response), response.RetryAfterSeconds; status != acme.StatusProcessing || seconds < expected[0] || seconds > expected[1] {
-				t.Fatalf("after a stall of %v the order is %s with Retry-After %d, expected no hold and a value in %v", stallTime, status, seconds, expected)
+			status, seconds := decodeOrderStatus(t, response), response.RetryAfterSeconds
+			if status != acme.StatusProcessing || seconds < 1 || seconds > period {
+				t.Fatalf("after a stall of %v the order is %s with Retry-After %d, expected no hold and 1 to %d", stallTime, status, seconds, period)
 			}
+			counts[seconds-1]++
+		}
+		if slices.Min(counts) < meanCount/4 || slices.Max(counts) > 2*meanCount {
+			t.Errorf("after a stall of %v the counts by Retry-After are %v, expected about %d each", stallTime, counts, meanCount)
 		}
 	}
 }
 
-func TestPollIsHeldDuringAShortStallOrBeforeItsRetryAfter(t *testing.T) {
+func TestOrderEndsWithTheStallWhileFewPollsAreHeld(t *testing.T) {
 	t.Parallel()
-	_, post := startBacklogFrontend(t, shardapi.Backlog{StallTime: 3 * time.Second})
-	if status := decodeOrderStatus(t, post(newOrderPath(), "")); status != acme.StatusValid {
-		t.Errorf("during a failover the order is %s, expected a hold until it is valid", status)
+	for stallTime, heldCount := range map[time.Duration]int64{3 * time.Second: manyPolls, 12 * time.Second: 2000, time.Hour: 200} {
+		_, post := startBacklogFrontend(t, heldCount, shardapi.Backlog{StallTime: stallTime})
+		if status := decodeOrderStatus(t, post(newOrderPath(), "")); status != acme.StatusValid {
+			t.Errorf("after a stall of %v with %d held polls the order is %s, expected a hold until it is valid", stallTime, heldCount, status)
+		}
 	}
+}
 
-	frontend, post := startBacklogFrontend(t, shardapi.Backlog{StallTime: time.Hour})
+func TestPollIsHeldWithoutTheShardWhileItsBacklogStalls(t *testing.T) {
+	t.Parallel()
+	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
+	frontend.heldPollCount.Store(0) // The stall does not end.
+	startTime, response := time.Now(), post(newOrderPath(), "")
+	if status := decodeOrderStatus(t, response); status != acme.StatusProcessing || response.RetryAfterSeconds != 1 || time.Since(startTime) < holdTimeout {
+		t.Errorf("after %v the order is %s with Retry-After %d, expected processing and 1 after %v", time.Since(startTime), status, response.RetryAfterSeconds, holdTimeout)
+	}
+}
+
+func TestPollIsHeldBeforeItsRetryAfter(t *testing.T) {
+	t.Parallel()
+	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
 	id := shardapi.NewOrderID(0, time.Now())
 	path := pathOrder + "/" + id.String()
 	delay := time.Duration(post(path, "").RetryAfterSeconds) * time.Second
-	if status := decodeOrderStatus(t, post(path, "")); status != acme.StatusValid {
-		t.Errorf("at an early poll the order is %s, expected a hold until it is valid", status)
-	}
 	if !frontend.polls.isDue(id, time.Now().Add(delay)) {
 		t.Errorf("the poll is not due after its Retry-After of %v", delay)
+	}
+	frontend.polls.setDueTime(id, time.Now().Add(time.Minute)) // The delay may have been a second.
+	if status := decodeOrderStatus(t, post(path, "")); status != acme.StatusValid {
+		t.Errorf("at an early poll the order is %s, expected a hold until it is valid", status)
 	}
 }
 
@@ -108,7 +143,7 @@ func TestFullBacklogRejectsNewOrdersBeforeAuthentication(t *testing.T) {
 	t.Parallel()
 	full := shardapi.Backlog{StallTime: time.Hour, IsFull: true}
 	for expected, backlogs := range map[int][]shardapi.Backlog{http.StatusServiceUnavailable: {full, full}, http.StatusBadRequest: {full, {}}} {
-		frontend, post := startBacklogFrontend(t, backlogs...)
+		frontend, post := startBacklogFrontend(t, manyPolls, backlogs...)
 		var response httpsserver.Response
 		frontend.Serve(&httpsserver.Request{Method: http.MethodPost, Path: pathNewOrder, ContentType: acme.MediaTypeJOSE, Body: []byte("no JWS")}, &response)
 		if response.Status != expected || expected == http.StatusServiceUnavailable && response.RetryAfterSeconds < minFullBacklogSeconds {

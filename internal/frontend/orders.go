@@ -86,10 +86,7 @@ func (f *Frontend) serveOrder(e *exchange) error {
 			return err
 		}
 	}
-	if f.shouldHoldPoll(state) {
-		state = f.holdOrder(e, state)
-	}
-	return f.writeOrder(e, http.StatusOK, state)
+	return f.writeOrder(e, http.StatusOK, f.holdPoll(e, state))
 }
 
 // holdOrder resumes the checks that were started for an order, and waits for them and for the
@@ -105,7 +102,7 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 			if errors.Is(err, errJobRunning) {
 				reply, err = f.fetchOrder(e, shardapi.OrderRequest{})
 			}
-		case status == acme.StatusProcessing:
+		case status == acme.StatusProcessing && f.waitForBacklog(e, state):
 			reply, err = f.fetchOrder(e, shardapi.OrderRequest{WaitMilliseconds: e.getWaitMilliseconds()})
 		case status == acme.StatusPending && f.resumeValidations(e, state):
 			reply, err = f.fetchOrder(e, shardapi.OrderRequest{})

@@ -21,6 +21,8 @@ const (
 	downAfter = 5 * time.Second
 	// downTimeout bounds a request for a shard that is down. It leaves time to reconnect to one that has just returned.
 	downTimeout = time.Second
+	// MinStallTime exceeds the time in which a working log certifies an entry.
+	MinStallTime = 1500 * time.Millisecond
 	// maxAskedFrontends bounds the frontends that are asked at once to relay.
 	maxAskedFrontends = 3
 )
@@ -42,6 +44,8 @@ type Route struct {
 	isProbing atomic.Bool
 	// lastProbe is the last reply to a probe, or nil.
 	lastProbe atomic.Pointer[shardapi.AccountReply]
+	// stallEnd is nil unless lastProbe shows a stall of MinStallTime. The next probe that does not closes it.
+	stallEnd atomic.Pointer[chan struct{}]
 	// currentReaderRelay is the last result of findRelayAroundStaleReaders, which runs while isSearching is set.
 	currentReaderRelay atomic.Pointer[relay]
 	isSearching        atomic.Bool
@@ -163,6 +167,29 @@ func (r *Route) GetBacklog() shardapi.Backlog {
 	return shardapi.Backlog{}
 }
 
+func (r *Route) recordProbe(reply *shardapi.AccountReply) {
+	if reply.Backlog.StallTime >= MinStallTime {
+		r.stallEnd.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if stallEnd := r.stallEnd.Swap(nil); stallEnd != nil {
+		close(*stallEnd)
+	}
+	r.lastProbe.Store(reply)
+}
+
+// WaitForBacklog reports false if the shard's backlog has stalled, and no probe within timeout shows that it advances.
+func (r *Route) WaitForBacklog(timeout time.Duration) bool {
+	stallEnd := r.stallEnd.Load()
+	if stallEnd == nil {
+		return true
+	}
+	select {
+	case <-*stallEnd:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
 // isAnswering makes a cheap call that only a working destination answers.
 func (r *Route) isAnswering(destination rpc.Caller) bool {
 	var err error
@@ -174,7 +201,7 @@ func (r *Route) isAnswering(destination rpc.Caller) bool {
 	default:
 		var reply *shardapi.AccountReply
 		if reply, err = shardapi.GetAccount.Call(destination, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout); err == nil {
-			r.lastProbe.Store(reply)
+			r.recordProbe(reply)
 		}
 	}
 	return !errors.Is(err, rpc.ErrUnavailable)
