@@ -105,41 +105,6 @@ func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	node.createOrder(owner, newReplacement(old, kept))
 }
 
-func TestCertificateOfADeadShardCanBeRenewed(t *testing.T) {
-	node := startLoneNode(t, 2, func(*quota.Limits) {})
-	owner := node.registerAccount(generateKey())
-	name := node.findName("a", 1)
-	old := node.obtain(owner, name)
-	node.setSecondShard(unavailableCaller{})
-	node.waitForSecondShard(true)
-	checkProblem(t, node.postOrder(owner, newReplacement(old, node.findName("b", 1))), acme.Malformed)
-	request := newReplacement(old, name)
-	order := node.createOrder(owner, request)
-	if order.Replaces != request.Replaces {
-		t.Errorf("the order replaces %q, expected %q", order.Replaces, request.Replaces)
-	}
-	node.complete(owner, node.validateOrder(owner, order))
-}
-
-func TestOnlyOneRenewalFromAnOutagePassesALimitAfterIt(t *testing.T) {
-	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 3, PeriodHours: 24} })
-	owner := node.registerAccount(generateKey())
-	name := node.findName("a", 1)
-	old := node.obtain(owner, name)
-	node.changeSettings(withStatus(openWindow))
-	node.setSecondShard(unavailableCaller{})
-	node.waitForSecondShard(true)
-	first := node.validateOrder(owner, node.createOrder(owner, newReplacement(old, name, "x.site.test")))
-	second := node.validateOrder(owner, node.createOrder(owner, newReplacement(old, name, "y.site.test")))
-
-	node.setSecondShard(node.shards[1])
-	node.waitForSecondShard(false)
-	node.obtain(owner, "b.site.test")
-	node.obtain(owner, "c.site.test")
-	node.complete(owner, first)
-	checkProblem(t, node.finalize(owner, second, generateKey()), acme.RateLimited)
-}
-
 func TestResumedCheckFailsOnceItsLimitIsReached(t *testing.T) {
 	node := startLoneNode(t, 1, func(limits *quota.Limits) {
 		limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 24}

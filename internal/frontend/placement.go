@@ -68,11 +68,6 @@ func raiseCount(count *atomic.Int64, minimum int64) {
 	}
 }
 
-func (f *Frontend) isShardDown(shard uint16) bool {
-	routes := f.settings.Load().routes
-	return int(shard) < len(routes) && routes[shard].IsDown()
-}
-
 // isUnusedStandby reports whether shard has been a standby for as long as this frontend runs. It may not have started yet.
 func (f *Frontend) isUnusedStandby(shard uint16) bool { return int64(shard) >= f.usedShardCount.Load() }
 

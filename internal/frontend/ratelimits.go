@@ -197,12 +197,6 @@ func (f *Frontend) findLateExemption(e *exchange, order *shardapi.Order, refusal
 	if replaced.predecessor != nil {
 		replaced, err = f.checkReplacedRecord(e, order, replaced.record)
 	}
-	if err == nil && replaced.exemption != shardapi.ExemptionNone { // An order from an outage of the certificate's shard has no claim yet.
-		err = f.claimReplacement(e, order, *replaced.order)
-		if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.AlreadyReplaced {
-			replaced.exemption, err = shardapi.ExemptionNone, nil
-		}
-	}
 	if err != nil || replaced.exemption != shardapi.ExemptionNone {
 		return replaced.exemption, err
 	}

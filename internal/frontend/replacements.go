@@ -31,7 +31,7 @@ var (
 type replacedCertificate struct {
 	record *issuanceRecord
 	// Either predecessor is left to the shard, or the frontend has checked the record and knows its order. Both are nil if
-	// the shard has lost the record or is down.
+	// the shard has lost the record.
 	predecessor *shardapi.Predecessor
 	order       *shardapi.OrderID
 	// exemption is ExemptionNone unless the certificate is due.
@@ -72,14 +72,11 @@ func (f *Frontend) findReplacedCertificate(e *exchange, order *shardapi.Order) (
 	return replacedCertificate{record: record, predecessor: predecessor, exemption: exemption}, nil
 }
 
-// checkReplacedRecord reads the issuance record of the certificate of record, and checks that order may replace it. Without that
-// record it checks only the identifiers, and order gets no claim and no exemption (journal/renewal-without-its-shard.md).
+// checkReplacedRecord reads the issuance record of the certificate of record, and checks that order may replace it.
 func (f *Frontend) checkReplacedRecord(e *exchange, order *shardapi.Order, record *issuanceRecord) (replaced replacedCertificate, err error) {
 	replaced.record = record
-	if location := record.Status.Location; !location.Found || !f.isShardDown(location.Shard) {
-		if err := f.loadIssuance(record, e.getTimeout()); err != nil {
-			return replaced, err
-		}
+	if err := f.loadIssuance(record, e.getTimeout()); err != nil {
+		return replaced, err
 	}
 	issuance := record.Issuance
 	if issuance == nil {

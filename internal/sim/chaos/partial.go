@@ -19,19 +19,26 @@ type ShardOutageOrders struct {
 	// ReachableCount is the rest, of which OnTimeCount finished within 10 s.
 	ReachableCount int64 `json:"reachable_count"`
 	OnTimeCount    int64 `json:"on_time_count"`
+	// These are the parts of those two counts that replace a certificate of that shard.
+	DeadCertificateCount       int64 `json:"dead_certificate_count"`
+	DeadCertificateOnTimeCount int64 `json:"dead_certificate_on_time_count"`
 }
 
 // addOrder may be called concurrently.
 func (o *ShardOutageOrders) addOrder(order load.OrderResult) {
-	id, _ := shardapi.ParseAccountID(path.Base(order.AccountURL)) // An unregistered account counts for shard 0.
-	switch {
-	case id.Shard() == deadShardIndex:
+	if id, _ := shardapi.ParseAccountID(path.Base(order.AccountURL)); id.Shard() == deadShardIndex { // An unregistered account counts for shard 0.
 		atomic.AddInt64(&o.UnreachableAccountCount, 1)
-	case order.IsOnTime:
-		atomic.AddInt64(&o.OnTimeCount, 1)
-		fallthrough
-	default:
-		atomic.AddInt64(&o.ReachableCount, 1)
+		return
+	}
+	countOrder := func(count, onTimeCount *int64) {
+		atomic.AddInt64(count, 1)
+		if order.IsOnTime {
+			atomic.AddInt64(onTimeCount, 1)
+		}
+	}
+	countOrder(&o.ReachableCount, &o.OnTimeCount)
+	if order.RenewedIdentifier != nil && shardapi.PlaceByName(*order.RenewedIdentifier).SelectShard(outageShardCount) == deadShardIndex {
+		countOrder(&o.DeadCertificateCount, &o.DeadCertificateOnTimeCount)
 	}
 }
 
@@ -52,7 +59,8 @@ func requireLatencyTargetWithReachableAccounts() criterion {
 	return criterion{"99% of the orders whose account is reachable finish within 10s", true, func(r *Result) (bool, string) {
 		orders := r.ShardOutageOrders
 		fraction := float64(orders.OnTimeCount) / float64(orders.ReachableCount)
-		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d, beside %d of unreachable accounts",
-			100*fraction, orders.ReachableCount, orders.UnreachableAccountCount)
+		renewalCount, renewedCount := orders.DeadCertificateCount, orders.DeadCertificateOnTimeCount
+		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d; %.3f%% without the %d renewals of the dead shard's certificates", 100*fraction,
+			orders.ReachableCount, 100*float64(orders.OnTimeCount-renewedCount)/float64(orders.ReachableCount-renewalCount), renewalCount)
 	}}
 }
