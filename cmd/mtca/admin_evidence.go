@@ -7,11 +7,13 @@ import (
 	"os"
 
 	"heliotrope.example/mtca/internal/frontend"
+	"heliotrope.example/mtca/mtc"
 )
 
 type evidenceCommand struct {
 	nodeFlags
-	Serial serialFlag `required:"" placeholder:"SERIAL" help:"The serial number: LOG/INDEX, or hexadecimal as openssl prints it."`
+	Serial serialFlag        `required:"" placeholder:"SERIAL" help:"The serial number: LOG/INDEX, or hexadecimal as openssl prints it."`
+	CA     mtc.TrustAnchorID `name:"ca" placeholder:"ID" help:"The issuer. Required if the cluster has had several active CAs."`
 }
 
 func (evidenceCommand) Help() string {
@@ -23,7 +25,7 @@ Example:
 }
 
 func (c *evidenceCommand) Run(ctx context.Context) error {
-	report, err := callOperation(ctx, c.nodeFlags, frontend.LookUpEvidence, &frontend.EvidenceRequest{Serial: c.Serial.Serial})
+	report, err := callOperation(ctx, c.nodeFlags, frontend.LookUpEvidence, &frontend.EvidenceRequest{Serial: c.Serial.Serial, CAID: c.CA})
 	if err != nil {
 		return err
 	}

@@ -25,11 +25,13 @@ const (
 
 // blockedKeySet holds the hashes of compromised keys. It follows the sequencer with a short delay,
 // during which the sequencer itself refuses the entries that have such a key or whose account has it.
+//
+// It is the union of the lists of all active CAs. A block is confirmed only once each of them has the key, and a CA gets a share
+// only once it has the earlier keys. So the list of any CA with a share confirms the set.
 type blockedKeySet struct {
 	hashes sync.Map // mtc.Hash -> struct{}
-	// The set has every key that was blocked before confirmationTime, or up to cursor. Both are nil at first.
+	// The set has every key that was blocked before confirmationTime, which is nil at first.
 	confirmationTime atomic.Pointer[time.Time]
-	cursor           atomic.Pointer[blockedKeyCursor]
 	// nextConfirmation is closed and replaced after each change of confirmationTime.
 	nextConfirmation atomic.Pointer[chan struct{}]
 }
@@ -52,8 +54,20 @@ func (s *blockedKeySet) contains(hash mtc.Hash) bool {
 	return found
 }
 
-func (s *blockedKeySet) setConfirmationTime(confirmationTime *time.Time) {
-	s.confirmationTime.Store(confirmationTime)
+// updateConfirmationTime takes the time of the newest list of a CA with a share.
+func (s *blockedKeySet) updateConfirmationTime(issuers []issuer) {
+	var latest *time.Time
+	for index := range issuers {
+		if ca := &issuers[index]; ca.isActive() && ca.share > 0 {
+			if listTime := ca.keyListTime.Load(); listTime != nil && (latest == nil || listTime.After(*latest)) {
+				latest = listTime
+			}
+		}
+	}
+	if latest == nil {
+		return
+	}
+	s.confirmationTime.Store(latest)
 	if previous := s.nextConfirmation.Swap(new(make(chan struct{}))); previous != nil {
 		close(*previous)
 	}
@@ -79,28 +93,29 @@ func (f *Frontend) isKeyBlocked(hash mtc.Hash) bool {
 	return f.blockedKeys.contains(hash) || f.settings.Load().Policy.IsKeyBlocked(hash)
 }
 
-// followBlockedKeys copies the blocked keys from the readers until Close.
-func (f *Frontend) followBlockedKeys() {
+// followBlockedKeys copies the blocked keys from the readers of ca until Close or its retirement.
+func (f *Frontend) followBlockedKeys(ca *issuer) {
 	const retryDelay = 200 * time.Millisecond
 	var cursor blockedKeyCursor
 	var hasCaughtUp bool // A reply has not moved cursor. Until then a slow transfer must not start again.
-	for f.ctx.Err() == nil {
-		if hasCaughtUp && f.CheckBlockedKeys() != nil { // A restore may have replaced earlier keys than that of cursor.
+	for ca.ctx.Err() == nil {
+		if hasCaughtUp && time.Since(*ca.keyListTime.Load()) > maxBlockedKeyAge { // A restore may have replaced earlier keys than that of cursor.
 			cursor, hasCaughtUp = blockedKeyCursor{}, false
 		}
 		previous := cursor
-		confirmationTime, err := f.copyBlockedKeys(&cursor, 0, responseTimeout)
+		confirmationTime, err := f.copyBlockedKeys(ca, &cursor, 0, responseTimeout)
 		if err != nil {
 			f.config.Logger.Debug("reading blocked keys failed", "error", err)
-			_ = timeutil.Sleep(f.ctx, retryDelay) // The loop condition checks f.ctx.
+			_ = timeutil.Sleep(ca.ctx, retryDelay) // The loop condition checks ca.ctx.
 			continue
 		}
-		f.blockedKeys.cursor.Store(new(cursor))
+		ca.keyCursor.Store(new(cursor))
 		if confirmationTime != nil {
-			f.blockedKeys.setConfirmationTime(confirmationTime)
+			ca.keyListTime.Store(confirmationTime)
+			f.blockedKeys.updateConfirmationTime(f.settings.Load().issuers)
 			hasCaughtUp = hasCaughtUp || cursor == previous
 			// A long poll cannot verify cursor, so the next copy repeats its keys or its error.
-			_, _ = f.fetchBlockedKeys(&readerapi.BlockedKeysRequest{Start: cursor.next, Wait: true}, responseTimeout)
+			_, _ = f.fetchBlockedKeys(ca, &readerapi.BlockedKeysRequest{Start: cursor.next, Wait: true}, responseTimeout)
 		}
 	}
 }
@@ -108,9 +123,9 @@ func (f *Frontend) followBlockedKeys() {
 // copyBlockedKeys adds the keys of one reply to the set, and advances cursor. It resets cursor if the reader lacks its key,
 // because a restored sequencer reuses event positions. The result is the time before which every blocked key is in the set,
 // or nil if more keys must be copied.
-func (f *Frontend) copyBlockedKeys(cursor *blockedKeyCursor, minEvent sequencerapi.EventPosition, timeout time.Duration) (*time.Time, error) {
+func (f *Frontend) copyBlockedKeys(ca *issuer, cursor *blockedKeyCursor, minEvent sequencerapi.EventPosition, timeout time.Duration) (*time.Time, error) {
 	requestTime := time.Now()
-	keys, err := f.fetchBlockedKeys(&readerapi.BlockedKeysRequest{Start: max(cursor.next, 1) - 1, MinEvent: minEvent}, timeout)
+	keys, err := f.fetchBlockedKeys(ca, &readerapi.BlockedKeysRequest{Start: max(cursor.next, 1) - 1, MinEvent: minEvent}, timeout)
 	switch {
 	case err != nil:
 		return nil, err
@@ -127,8 +142,8 @@ func (f *Frontend) copyBlockedKeys(cursor *blockedKeyCursor, minEvent sequencera
 }
 
 // fetchBlockedKeys adds the keys of the reply to the set.
-func (f *Frontend) fetchBlockedKeys(request *readerapi.BlockedKeysRequest, timeout time.Duration) (*readerapi.BlockedKeys, error) {
-	keys, err := readerapi.ListBlockedKeys.CallContext(f.ctx, f.settings.Load().Readers, request, timeout)
+func (f *Frontend) fetchBlockedKeys(ca *issuer, request *readerapi.BlockedKeysRequest, timeout time.Duration) (*readerapi.BlockedKeys, error) {
+	keys, err := readerapi.ListBlockedKeys.CallContext(ca.ctx, &ca.routes.Readers, request, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -148,19 +163,31 @@ func (f *Frontend) CheckBlockedKeys() error {
 
 // confirmAccountKey refuses an account key that was blocked before the call. It is linearizable, for steps that cannot be undone.
 func (f *Frontend) confirmAccountKey(e *exchange) error {
-	head, err := sequencerapi.GetHead.Call(f.settings.Load().Sequencer, &sequencerapi.HeadRequest{}, e.getTimeout())
+	ca, head, err := f.fetchAnyHead(e)
 	if err != nil {
 		return err
 	}
-	cursor := *cmp.Or(f.blockedKeys.cursor.Load(), new(blockedKeyCursor))
+	cursor := *cmp.Or(ca.keyCursor.Load(), new(blockedKeyCursor))
 	var confirmationTime *time.Time
 	for !f.isKeyBlocked(e.account.keyHash) {
 		if err != nil || confirmationTime != nil {
 			return err
 		}
-		confirmationTime, err = f.copyBlockedKeys(&cursor, head.NextEvent, e.getTimeout())
+		confirmationTime, err = f.copyBlockedKeys(ca, &cursor, head.NextEvent, e.getTimeout())
 	}
 	return newBlockedAccountProblem()
+}
+
+// fetchAnyHead returns the first CA with a share whose sequencer responds, and its head.
+func (f *Frontend) fetchAnyHead(e *exchange) (_ *issuer, head *sequencerapi.Head, err error) {
+	cas := f.settings.Load().listIssuingCAs()
+	err = fmt.Errorf("%w: no CA with a share is active", rpc.ErrUnavailable)
+	for i, ca := range cas {
+		if head, err = sequencerapi.GetHead.Call(&ca.routes.Sequencer, &sequencerapi.HeadRequest{}, e.getTimeout()/time.Duration(len(cas)-i)); err == nil {
+			return ca, head, nil
+		}
+	}
+	return nil, nil, err
 }
 
 func newBlockedAccountProblem() *acme.Problem {

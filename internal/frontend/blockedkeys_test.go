@@ -47,9 +47,10 @@ func newFakeLog(delayedKeys ...mtc.Hash) rpc.Caller {
 }
 
 func replaceLogCallers(frontend *Frontend, readers, sequencer rpc.Caller) {
-	settings := *frontend.settings.Load()
-	settings.Readers, settings.Sequencer = readers, sequencer
-	frontend.settings.Store(&settings)
+	settings := frontend.settings.Load().Settings
+	settings.CAs = slices.Clone(settings.CAs)
+	settings.CAs[0].Readers, settings.CAs[0].Sequencer = readers, sequencer
+	_ = frontend.Reload(settings) // The other settings were valid before.
 }
 
 // startAccountFrontend returns a frontend with one account, the hash of its key, and a function that posts to path,
@@ -138,7 +139,7 @@ func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 	caller := rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 	frontend := newTestFrontend(t, caller)
 	replaceLogCallers(frontend, caller, unavailableCaller{})
-	if _, err := frontend.fetchIssuance(mtc.NewSerial(1, 0), time.Minute); err != nil || !isShardCalled {
+	if _, err := frontend.fetchIssuance(frontend.getFirstIssuer(), mtc.NewSerial(1, 0), time.Minute); err != nil || !isShardCalled {
 		t.Errorf("the lookup has the error %v, and called the shard: %t", err, isShardCalled)
 	}
 }
@@ -182,7 +183,7 @@ func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
 	finalized, ready := node.prepareOrder(owner, "a.test"), node.prepareOrder(owner, "b.test")
 	testutil.RequireNoError(t, node.finalize(owner, finalized, generateKey()))
 	node.changeSettings(func(settings *Settings) {
-		settings.Readers, settings.Frontends = newOutdatedReader(), settings.Frontends[:1]
+		settings.CAs[0].Readers, settings.Frontends = newOutdatedReader(), settings.Frontends[:1]
 	})
 	waitForOutdatedKeys(t, node.Frontend)
 
@@ -212,7 +213,7 @@ func expireKeyList(node *testNode, blockedKeys ...mtc.Hash) (endOutage func()) {
 		reply(nil, rpc.ErrUnavailable)
 	})
 	node.changeSettings(func(settings *Settings) {
-		settings.Readers, settings.Frontends = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}, settings.Frontends[:1]
+		settings.CAs[0].Readers, settings.Frontends = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}, settings.Frontends[:1]
 	})
 	<-requested
 	node.blockedKeys.confirmationTime.Store(new(time.Now().Add(-maxBlockedKeyAge)))
@@ -314,7 +315,7 @@ func TestOutdatedListOfBlockedKeysIsReadFromItsStart(t *testing.T) {
 	replaceLogCallers(frontend, connection, reader)
 	reader.waitForRequests(t)
 	connection.interceptOnce(readerapi.ListBlockedKeys.ID(), func(func() ([]byte, error)) ([]byte, error) {
-		frontend.blockedKeys.confirmationTime.Store(new(time.Now().Add(-time.Hour)))
+		frontend.getFirstIssuer().keyListTime.Store(new(time.Now().Add(-time.Hour)))
 		reader.events.Store(&[]mtc.Hash{keyHash, {1}})
 		return nil, rpc.ErrUnavailable
 	})

@@ -20,14 +20,16 @@ var errBadProof = errors.New("reader's proof does not verify")
 
 // issuedEntry holds the parts of a certificate that do not depend on its form.
 type issuedEntry struct {
+	issuer        *issuer
 	order         shardapi.OrderID
 	serial        mtc.Serial
 	entry         []byte
 	publicKeyInfo []byte
 }
 
-func newIssuedEntry(state *shardapi.OrderState, issuance *shardapi.Issuance) *issuedEntry {
-	return &issuedEntry{state.Order.ID, state.Serial, issuance.Entry, issuance.PublicKeyInfo}
+func (f *Frontend) newIssuedEntry(state *shardapi.OrderState, issuance *shardapi.Issuance) (*issuedEntry, error) {
+	ca, err := f.findOrderIssuer(state)
+	return &issuedEntry{ca, state.Order.ID, state.Serial, issuance.Entry, issuance.PublicKeyInfo}, err
 }
 
 func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
@@ -41,22 +43,23 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 	if reply.Issuance == nil {
 		return nil, newNotFound("certificate")
 	}
-	return newIssuedEntry(reply.State, reply.Issuance), nil
+	return f.newIssuedEntry(reply.State, reply.Issuance)
 }
 
 // serveCertificate returns the standalone certificate (RFC 8555, Section 7.4.2;
 // draft-ietf-plants-merkle-tree-certs-09, Section 9.2).
 func (f *Frontend) serveCertificate(e *exchange) error {
 	// If another request's entry finalized the order, the proof for this frontend's entry fails.
-	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && recent.state.Serial != 0 && len(e.payload) == 0 &&
-		f.writeStandalone(e, newIssuedEntry(recent.state, recent.issuance), f.settings.Load().Readers) == nil {
-		return nil
+	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && recent.state.Serial != 0 && len(e.payload) == 0 {
+		if issued, err := f.newIssuedEntry(recent.state, recent.issuance); err == nil && f.writeStandalone(e, issued, &issued.issuer.routes.Readers) == nil {
+			return nil
+		}
 	}
 	issued, err := f.fetchIssuedEntry(e)
 	if err != nil {
 		return err
 	}
-	return f.queryReaders(func(reader rpc.Caller) error { return f.writeStandalone(e, issued, reader) })
+	return f.queryReaders(issued.issuer, func(reader rpc.Caller) error { return f.writeStandalone(e, issued, reader) })
 }
 
 func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
@@ -65,14 +68,14 @@ func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.
 	if err != nil {
 		return err
 	}
-	signed, err := f.getSignedSubtree(e, reader, issued.serial, proof.Subtree, prefetch)
+	signed, err := f.getSignedSubtree(e, reader, issued, proof.Subtree, prefetch)
 	if err != nil {
 		return err
 	}
 	if err := issued.checkProof(proof.Subtree, signed.hash, proof.Proof); err != nil {
 		return err
 	}
-	if err := f.writeCertificate(e, issued, signed.encoder, proof.Proof, f.standaloneProperties); err != nil {
+	if err := f.writeCertificate(e, issued, signed.encoder, proof.Proof, issued.issuer.standaloneProperties); err != nil {
 		return err
 	}
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
@@ -80,12 +83,11 @@ func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.
 }
 
 // queryReaders calls ask with the preferred reader and, if its answer does not verify, with each one.
-func (f *Frontend) queryReaders(query func(reader rpc.Caller) error) error {
-	settings := f.settings.Load()
-	err := query(settings.Readers)
-	for i := 0; errors.Is(err, errBadProof) && i < len(settings.ReaderMembers); i++ {
+func (f *Frontend) queryReaders(ca *issuer, query func(reader rpc.Caller) error) error {
+	err := query(&ca.routes.Readers)
+	for i := 0; errors.Is(err, errBadProof) && i < len(ca.ReaderMembers); i++ {
 		f.config.Logger.Error("a reader returned wrong data", "error", err)
-		if retryError := query(settings.ReaderMembers[i]); !errors.Is(retryError, rpc.ErrUnavailable) {
+		if retryError := query(ca.ReaderMembers[i]); !errors.Is(retryError, rpc.ErrUnavailable) {
 			err = retryError
 		}
 	}
@@ -119,7 +121,7 @@ func (f *Frontend) writeCertificate(e *exchange, issued *issuedEntry, encoder *m
 	}
 	// certbot and Apache reject a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
 	if !withProperties && (strings.HasPrefix(e.UserAgent, "CertbotACMEClient") || strings.Contains(e.UserAgent, " mod_md/")) {
-		r.Body = append(r.Body, f.config.CACertificate...)
+		r.Body = append(r.Body, issued.issuer.Certificate...)
 	}
 	return nil
 }

@@ -33,8 +33,10 @@ func TestExpiredCertificateIsServedWhileAReaderHasItsProof(t *testing.T) {
 	readerapi.ProveLandmark.Handle(readers, func(_ *readerapi.SerialRequest, reply func(*readerapi.LandmarkProof, error)) {
 		reply(&readerapi.LandmarkProof{Ready: true, Landmark: 1, Subtree: subtree, SubtreeHash: mtc.HashLeaf(entry)}, nil)
 	})
-	node.subtrees.Set(subtreeKey{1, subtree}, &signedSubtree{mtc.HashLeaf(entry), testutil.Must(mtc.NewPEMEncoder(subtree, nil))})
-	node.changeSettings(func(settings *Settings) { settings.Readers = rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend} })
+	node.getFirstIssuer().subtrees.Set(subtreeKey{1, subtree}, &signedSubtree{mtc.HashLeaf(entry), testutil.Must(mtc.NewPEMEncoder(subtree, nil))})
+	node.changeSettings(func(settings *Settings) {
+		settings.CAs[0].Readers = rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend}
+	})
 	expected := string(pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: log.BuildCertificate(0, subtree, nil)}))
 	for _, path := range []string{pathCertificate, pathLandmark} {
 		node.shards[0].interceptOnce(shardapi.GetOrder.ID(), func(func() ([]byte, error)) ([]byte, error) { return reply, nil })

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -107,8 +108,8 @@ func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first
 	for _, node := range nodes {
 		node.changeSettings(func(settings *Settings) {
 			settings.Shards, settings.AccountShardCount, settings.OrderShardCount, settings.Frontends = nil, shardCount, shardCount, frontends
-			settings.Sequencer = rpc.LocalCaller{Mux: sequencer, Role: rpc.RoleFrontend}
-			settings.Readers = settings.Sequencer
+			settings.CAs[0].Sequencer = rpc.LocalCaller{Mux: sequencer, Role: rpc.RoleFrontend}
+			settings.CAs[0].Readers = settings.CAs[0].Sequencer
 			for _, caller := range shards {
 				connection := &interceptor{Caller: caller}
 				node.shards, settings.Shards = append(node.shards, connection), append(settings.Shards, connection)
@@ -124,9 +125,12 @@ func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first
 
 func (n *testNode) changeSettings(change func(*Settings)) {
 	settings := n.settings.Load().Settings
+	settings.CAs = slices.Clone(settings.CAs)
 	change(&settings)
 	testutil.RequireNoError(n.t, n.Reload(settings))
 }
+
+func (f *Frontend) getFirstIssuer() *issuer { return &f.settings.Load().issuers[0] }
 
 func generateKey() *ecdsa.PrivateKey {
 	return testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))

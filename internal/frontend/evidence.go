@@ -1,7 +1,10 @@
 package frontend
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
@@ -15,6 +18,8 @@ const LookUpEvidence admin.Operation[EvidenceRequest, EvidenceReport] = "evidenc
 // EvidenceRequest names a certificate.
 type EvidenceRequest struct {
 	Serial mtc.Serial `json:"serial"`
+	// CAID is required once several CAs have been active.
+	CAID mtc.TrustAnchorID `json:"ca_id,omitzero"`
 }
 
 // EvidenceReport is the issuance record of a certificate.
@@ -32,8 +37,15 @@ type EvidenceReport struct {
 }
 
 // FetchEvidence answers LookUpEvidence.
-func (f *Frontend) FetchEvidence(serial mtc.Serial) (*EvidenceReport, error) {
-	record, err := f.fetchIssuance(serial, responseTimeout)
+func (f *Frontend) FetchEvidence(request *EvidenceRequest) (*EvidenceReport, error) {
+	settings, serial := f.settings.Load(), request.Serial
+	ca := settings.findIssuer(cmp.Or(request.CAID, settings.CAs[0].ID))
+	if request.CAID == "" && slices.ContainsFunc(settings.CAs[1:], func(other CA) bool { return other.isActive() || other.IsRetired }) {
+		return nil, errors.New("each CA of this cluster has its own serial numbers; name the issuer with --ca")
+	} else if ca == nil || !ca.isActive() && !ca.IsRetired {
+		return nil, fmt.Errorf("CA %v is neither active nor retired in this frontend's cluster file", request.CAID)
+	}
+	record, err := f.fetchIssuance(ca, serial, responseTimeout)
 	if err != nil {
 		return nil, err
 	}

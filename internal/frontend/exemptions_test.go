@@ -20,7 +20,7 @@ import (
 // withStatus returns a change of the settings after which change edits the status of every certificate.
 func withStatus(change func(*readerapi.SerialStatus)) func(*Settings) {
 	return func(settings *Settings) {
-		log, mux := settings.Readers, rpc.NewMux()
+		log, mux := settings.CAs[0].Readers, rpc.NewMux()
 		answerWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
 			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
 		})
@@ -32,7 +32,7 @@ func withStatus(change func(*readerapi.SerialStatus)) func(*Settings) {
 		answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
 			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, responseTimeout))
 		})
-		settings.Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
+		settings.CAs[0].Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 	}
 }
 

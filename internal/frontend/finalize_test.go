@@ -111,7 +111,7 @@ func (n *testNode) waitForOrder(order *acmeclient.Order, expected acme.Status) (
 }
 
 func (n *testNode) reloadBlocklists(names, keys string) {
-	config := profile.Config{CAID: n.config.CA.ID(), AllowedSuffixes: []string{"test"}}
+	config := profile.Config{CAID: n.getFirstIssuer().ID, AllowedSuffixes: []string{"test"}}
 	config.BlockedNamesFile, config.BlockedKeysFile = filepath.Join(n.t.TempDir(), "names"), filepath.Join(n.t.TempDir(), "keys")
 	testutil.RequireNoError(n.t, os.WriteFile(config.BlockedNamesFile, []byte(names+"\n"), 0o600))
 	testutil.RequireNoError(n.t, os.WriteFile(config.BlockedKeysFile, []byte(keys+"\n"), 0o600))

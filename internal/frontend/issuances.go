@@ -20,6 +20,7 @@ var errStaleStatus = fmt.Errorf("%w: the sequencer has not confirmed any reader'
 
 // issuanceRecord is what the CA knows about one serial number. Each part is loaded only for a request that needs it.
 type issuanceRecord struct {
+	issuer *issuer
 	Serial mtc.Serial
 	// Status has the location and the summary of the entry.
 	Status *readerapi.SerialStatus
@@ -33,19 +34,19 @@ type issuanceRecord struct {
 }
 
 // fetchStatus returns a stale status only if no reader has a current one. It does not wait for one to become current.
-func (f *Frontend) fetchStatus(serial mtc.Serial, timeout time.Duration) (*readerapi.SerialStatus, error) {
-	settings, deadline := f.settings.Load(), time.Now().Add(timeout)
-	status, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: serial, AcceptsStale: true}, timeout)
+func (ca *issuer) fetchStatus(serial mtc.Serial, timeout time.Duration) (*readerapi.SerialStatus, error) {
+	deadline := time.Now().Add(timeout)
+	status, err := readerapi.GetStatus.Call(&ca.routes.Readers, &readerapi.StatusRequest{Serial: serial, AcceptsStale: true}, timeout)
 	if err != nil || !status.IsStale {
 		return status, err
 	}
-	results := make(chan *readerapi.SerialStatus, len(settings.ReaderMembers))
-	for _, reader := range settings.ReaderMembers {
+	results := make(chan *readerapi.SerialStatus, len(ca.ReaderMembers))
+	for _, reader := range ca.ReaderMembers {
 		readerapi.GetStatus.Go(reader, &readerapi.StatusRequest{Serial: serial}, min(time.Until(deadline), currentStatusTimeout), func(current *readerapi.SerialStatus, _ error) {
 			results <- current
 		})
 	}
-	for range settings.ReaderMembers {
+	for range ca.ReaderMembers {
 		if current := <-results; current != nil {
 			return current, nil
 		}
@@ -54,20 +55,23 @@ func (f *Frontend) fetchStatus(serial mtc.Serial, timeout time.Duration) (*reade
 }
 
 // fetchRecord returns the record of the certificate with serial, or nil if there is none. Its status may be stale.
-func (f *Frontend) fetchRecord(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+func (f *Frontend) fetchRecord(ca *issuer, serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+	if ca.IsRetired {
+		return f.fetchRetiredRecord(ca, serial, timeout)
+	}
 	deadline := time.Now().Add(timeout)
-	status, err := f.fetchStatus(serial, timeout)
+	status, err := ca.fetchStatus(serial, timeout)
 	if err != nil {
 		return nil, err
 	}
 	if !status.Location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
-		location, err := sequencerapi.LocateSerial.Call(f.settings.Load().Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+		location, err := sequencerapi.LocateSerial.Call(&ca.routes.Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
 		if err != nil || !location.Found && !location.IsOriginUnknown {
 			return nil, err
 		}
 		status.Location = *location
 	}
-	record := &issuanceRecord{Serial: serial, Status: status}
+	record := &issuanceRecord{issuer: ca, Serial: serial, Status: status}
 	if !status.Entry.IsKnown() {
 		if exists, err := f.loadEntry(record, nil, time.Until(deadline)); !exists {
 			return nil, err
@@ -76,10 +80,24 @@ func (f *Frontend) fetchRecord(serial mtc.Serial, timeout time.Duration) (*issua
 	return record, nil
 }
 
+// fetchRetiredRecord has only the shards to ask. The certificate counts as revoked, because relying parties remove its CA.
+func (f *Frontend) fetchRetiredRecord(ca *issuer, serial mtc.Serial, timeout time.Duration) (_ *issuanceRecord, err error) {
+	status := &readerapi.SerialStatus{Revoked: true, IsRevokedByOperator: true, RevokedAt: f.config.Clock.Now().Unix()}
+	record := &issuanceRecord{issuer: ca, Serial: serial, Status: status}
+	if err := f.loadIssuance(record, timeout); record.Issuance == nil {
+		return nil, err
+	}
+	record.Encoded, status.Entry = record.Issuance.Entry, readerapi.SummarizeEntry(record.Issuance.Entry)
+	if record.Entry, err = mtc.ParseEntry(record.Encoded); err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
 // fetchLoggedRecord is fetchRecord with a current status, followed by loadEntry.
-func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, expectedEntry []byte, timeout time.Duration) (*issuanceRecord, error) {
+func (f *Frontend) fetchLoggedRecord(ca *issuer, serial mtc.Serial, expectedEntry []byte, timeout time.Duration) (*issuanceRecord, error) {
 	deadline := time.Now().Add(timeout)
-	record, err := f.fetchRecord(serial, timeout)
+	record, err := f.fetchRecord(ca, serial, timeout)
 	if record == nil {
 		return nil, err
 	}
@@ -99,7 +117,7 @@ func (f *Frontend) loadEntry(record *issuanceRecord, expected []byte, timeout ti
 		return true, nil
 	}
 	deadline := time.Now().Add(timeout)
-	report, err := readerapi.GetEntry.Call(f.settings.Load().Readers, &readerapi.EntryRequest{Serial: record.Serial, Expected: expected}, timeout)
+	report, err := readerapi.GetEntry.Call(&record.issuer.routes.Readers, &readerapi.EntryRequest{Serial: record.Serial, Expected: expected}, timeout)
 	isPruned := errors.Is(err, rpc.ErrRejected)
 	switch {
 	case err != nil && !isPruned:
@@ -154,7 +172,7 @@ func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) e
 	var failures error
 	shards := f.settings.Load().routes
 	for _, shard := range shards {
-		err := acceptReply(shardapi.FindIssuance.Call(shard, &shardapi.SerialRequest{Serial: record.Serial}, timeout/time.Duration(len(shards))))
+		err := acceptReply(shardapi.FindIssuance.Call(shard, &shardapi.SerialRequest{Serial: record.Serial, CAIndex: record.issuer.index}, timeout/time.Duration(len(shards))))
 		if failures = errors.Join(failures, err); record.Issuance != nil {
 			return nil
 		}
@@ -163,9 +181,9 @@ func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) e
 }
 
 // fetchIssuance is fetchLoggedRecord followed by loadIssuance.
-func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+func (f *Frontend) fetchIssuance(ca *issuer, serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
 	deadline := time.Now().Add(timeout)
-	record, err := f.fetchLoggedRecord(serial, nil, timeout)
+	record, err := f.fetchLoggedRecord(ca, serial, nil, timeout)
 	if record == nil || err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 		return shardapi.IssuanceReply{Issuance: &shardapi.Issuance{Entry: stored}}
 	})
 	for index := range logged {
-		record := testutil.Must(frontend.fetchIssuance(mtc.NewSerial(1, uint64(index)), time.Minute))
+		record := testutil.Must(frontend.fetchIssuance(frontend.getFirstIssuer(), mtc.NewSerial(1, uint64(index)), time.Minute))
 		if hasIssuance := record != nil && record.Issuance != nil; hasIssuance != (index == 0) || (record == nil) != (index == 2) {
 			t.Errorf("entry %d has the record %+v", index, record)
 		}
@@ -64,9 +64,9 @@ func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
 	for index, isPruned := range []bool{true, false} {
 		serial := mtc.NewSerial(1, uint64(index))
 		encode := base64.RawURLEncoding.EncodeToString
-		id := encode([]byte(frontend.config.CA.ID())) + "." + encode(new(big.Int).SetUint64(uint64(serial)).Bytes())
+		id := encode([]byte(frontend.getFirstIssuer().ID)) + "." + encode(new(big.Int).SetUint64(uint64(serial)).Bytes())
 		_, err := frontend.fetchByCertificateID(&exchange{startTime: time.Now()}, id)
-		if record := testutil.Must(frontend.fetchIssuance(serial, time.Minute)); record.IsUnverified != isPruned || (err != nil) != isPruned {
+		if record := testutil.Must(frontend.fetchIssuance(frontend.getFirstIssuer(), serial, time.Minute)); record.IsUnverified != isPruned || (err != nil) != isPruned {
 			t.Errorf("pruned: %v; the record is unverified: %v; renewal information fails with %v", isPruned, record.IsUnverified, err)
 		}
 	}

@@ -33,7 +33,7 @@ func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return f.queryReaders(func(reader rpc.Caller) error { return f.writeLandmarkRelative(e, issued, reader) })
+	return f.queryReaders(issued.issuer, func(reader rpc.Caller) error { return f.writeLandmarkRelative(e, issued, reader) })
 }
 
 func (f *Frontend) writeLandmarkRelative(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
@@ -55,7 +55,7 @@ func (f *Frontend) writeLandmarkRelative(e *exchange, issued *issuedEntry, reade
 	if err != nil {
 		return err
 	}
-	properties := mtc.NewLandmarkProperties(f.config.CA.ID(), issued.serial.LogNumber(), proof.Landmark)
+	properties := mtc.NewLandmarkProperties(issued.issuer.ID, issued.serial.LogNumber(), proof.Landmark)
 	return f.writeCertificate(e, issued, encoder, proof.Proof, properties.MarshalPEM())
 }
 

@@ -45,12 +45,17 @@ type SuspensionReply struct {
 // RegisterOperations adds the frontend's operations to server.
 func (f *Frontend) RegisterOperations(server *admin.Server) {
 	LookUpEvidence.Handle(server, func(_ context.Context, request *EvidenceRequest) (*EvidenceReport, error) {
-		return f.FetchEvidence(request.Serial)
+		return f.FetchEvidence(request)
 	})
 	ChangeRules.Handle(server, f.changeRules)
 	ListRules.Handle(server, func(context.Context, *admin.Empty) (*shardapi.RuleList, error) {
 		err := f.copyRules(f.getShard(0), ruleTimeout)
 		return new(f.getRules()), err
+	})
+	SetShares.Handle(server, f.setShares)
+	ListShares.Handle(server, func(context.Context, *admin.Empty) (*ShareList, error) {
+		err := f.copyRules(f.getShard(0), ruleTimeout)
+		return f.ListShares(), err
 	})
 	SetSuspended.Handle(server, f.setSuspended)
 }
@@ -122,9 +127,10 @@ func (c *RuleChange) apply(rules []shardapi.Rule) ([]shardapi.Rule, error) {
 			return nil, fmt.Errorf("there is no rule %s for %s; those of the cluster file are changed there", rule.Kind, rule.Subject)
 		}
 	}
+	replacesShares := slices.ContainsFunc(changed, func(rule shardapi.Rule) bool { return rule.Kind == shardapi.RuleCAShare })
 	rules = slices.DeleteFunc(slices.Clone(rules), func(rule shardapi.Rule) bool {
 		_, found := slices.BinarySearchFunc(changed, rule, shardapi.CompareRules)
-		return found
+		return found || rule.Kind == shardapi.RuleCAShare && replacesShares
 	})
 	if c.IsRemoval {
 		return rules, nil
@@ -146,13 +152,18 @@ func (f *Frontend) changeRules(ctx context.Context, change *RuleChange) (*RuleCh
 			return nil, err
 		}
 	}
+	return change, f.storeRuleChange(ctx, change)
+}
+
+// storeRuleChange returns once a change with normalized rules is in effect on every frontend.
+func (f *Frontend) storeRuleChange(ctx context.Context, change *RuleChange) error {
 	// The first shard may have lost a list that another one has. If that one is down too, this change replaces its list.
 	_ = f.copyRulesToAll()
 	for isStored := false; !isStored; {
 		previous := f.getRules()
 		rules, err := change.apply(previous.Rules)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		next := shardapi.RuleList{Version: max(previous.Version+1, uint64(f.config.Clock.Now().UnixNano())), Rules: rules}
 		stored, err := shardapi.StoreRules.Call(f.getShard(0), &shardapi.StoreRulesRequest{List: next, MaxPreviousVersion: previous.Version}, ruleTimeout)
@@ -160,12 +171,12 @@ func (f *Frontend) changeRules(ctx context.Context, change *RuleChange) (*RuleCh
 			err = f.adoptRules(stored)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("shard-1, which orders the changes, may not have stored this one: %w", err)
+			return fmt.Errorf("shard-1, which orders the changes, may not have stored this one: %w", err)
 		}
 		isStored = stored.Version == next.Version && slices.Equal(stored.Rules, next.Rules) // Otherwise another command came first.
 	}
 	if err := f.copyRulesToAll(); err != nil {
-		return nil, fmt.Errorf("the change is stored, and frontends that reach shard-1 apply it; it will be copied to the shards that did not respond: %w", err)
+		return fmt.Errorf("the change is stored, and frontends that reach shard-1 apply it; it will be copied to the shards that did not respond: %w", err)
 	}
-	return change, timeutil.Sleep(ctx, shardapi.WithholdTime)
+	return timeutil.Sleep(ctx, shardapi.WithholdTime)
 }

@@ -175,7 +175,7 @@ func TestDivertedOrderValidatesItsNamesAgain(t *testing.T) {
 func TestCallsToTheSequencerAreRelayed(t *testing.T) {
 	first, _ := startNodes(t, 1)
 	owner := first.registerAccount(generateKey())
-	first.changeSettings(func(settings *Settings) { settings.Sequencer = unavailableCaller{} })
+	first.changeSettings(func(settings *Settings) { settings.CAs[0].Sequencer = unavailableCaller{} })
 	testutil.WaitUntil(t, time.Minute, func() error {
 		return first.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
 	})

@@ -25,11 +25,17 @@ func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
 			warnings = append(warnings, fmt.Sprint("another frontend relays the calls to shard-", number+1))
 		}
 	}
-	if f.router.Readers.IsRelayed() {
-		warnings = append(warnings, "another frontend relays the calls to the readers")
-	}
-	if f.router.Sequencer.IsRelayed() {
-		warnings = append(warnings, "another frontend relays the calls to the sequencer")
+	for index, ca := range f.settings.Load().issuers {
+		var suffix string
+		if index > 0 {
+			suffix = " of CA " + ca.ID.String()
+		}
+		if ca.isActive() && ca.routes.Readers.IsRelayed() {
+			warnings = append(warnings, "another frontend relays the calls to the readers"+suffix)
+		}
+		if ca.isActive() && ca.routes.Sequencer.IsRelayed() {
+			warnings = append(warnings, "another frontend relays the calls to the sequencer"+suffix)
+		}
 	}
 	return warnings, f.isIsolated.Load()
 }

@@ -25,7 +25,7 @@ func (n *testNode) complete(owner *acmeclient.Account, order *acmeclient.Order) 
 	n.t.Helper()
 	testutil.RequireNoError(n.t, n.finalize(owner, order, generateKey()))
 	serial := new(big.Int).SetUint64(uint64(n.waitForOrder(order, acme.StatusValid).Serial))
-	return base64.RawURLEncoding.EncodeToString([]byte(n.config.CA.ID())) + "." + base64.RawURLEncoding.EncodeToString(serial.Bytes())
+	return base64.RawURLEncoding.EncodeToString([]byte(n.getFirstIssuer().ID)) + "." + base64.RawURLEncoding.EncodeToString(serial.Bytes())
 }
 
 func newReplacement(certificateID string, names ...string) acme.OrderRequest {

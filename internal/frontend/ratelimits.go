@@ -58,7 +58,7 @@ func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, re
 	if replaced.exemption == shardapi.ExemptionNone {
 		return f.storeOrderWithAttempts(e, order, replaced, nil)
 	}
-	attempt := f.limiter.NewReplacement(order.ID, replaced.record.Serial, replaced.getShard())
+	attempt := f.limiter.NewReplacement(order.ID, replaced.record.issuer.index, replaced.record.Serial, replaced.getShard())
 	refusal, err := attempt.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
 	if refusal != nil {
 		replaced.exemption = shardapi.ExemptionNone

@@ -35,11 +35,15 @@ func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*issuanceRecord
 	}
 	serialBytes = bytes.TrimLeft(serialBytes, "\x00")
 	var serial [8]byte
-	if string(keyID) != string(f.config.CA.ID()) || len(serialBytes) > len(serial) {
+	if len(serialBytes) > len(serial) {
 		return nil, newNotFound("certificate " + id)
 	}
+	ca, err := f.findCertificateIssuer(mtc.TrustAnchorID(keyID), id)
+	if err != nil {
+		return nil, err
+	}
 	copy(serial[len(serial)-len(serialBytes):], serialBytes)
-	record, err := f.fetchRecord(mtc.Serial(binary.BigEndian.Uint64(serial[:])), e.getTimeout())
+	record, err := f.fetchRecord(ca, mtc.Serial(binary.BigEndian.Uint64(serial[:])), e.getTimeout())
 	if err == nil && (record == nil || record.IsUnverified) {
 		return nil, newNotFound("certificate " + id)
 	}

@@ -17,7 +17,7 @@ import (
 func (n *testNode) countCalls() *callCounter {
 	counter := &callCounter{counts: make(map[uint16]int)}
 	n.changeSettings(func(settings *Settings) {
-		settings.Shards, settings.Readers = nil, countedCaller{settings.Readers, counter}
+		settings.Shards, settings.CAs[0].Readers = nil, countedCaller{settings.CAs[0].Readers, counter}
 		for _, shard := range n.shards {
 			settings.Shards = append(settings.Shards, countedCaller{shard, counter})
 		}
@@ -83,14 +83,14 @@ func TestRecordOfAnotherEntryIsNotReplaced(t *testing.T) {
 func TestStaleStatusPermitsAReplacementButNoRenewalInformationOrRateLimit(t *testing.T) {
 	node, _ := startNodes(t, 1, withOrderLimits(3))
 	owner := node.registerAccount(generateKey())
-	first, second, current := node.obtain(owner, "a.test"), node.obtain(owner, "a.test"), node.settings.Load().Settings.Readers
+	first, second, current := node.obtain(owner, "a.test"), node.obtain(owner, "a.test"), node.settings.Load().CAs[0].Readers
 	node.changeSettings(withStatus(func(status *readerapi.SerialStatus) { status.IsStale = true }))
-	node.changeSettings(func(settings *Settings) { settings.ReaderMembers = []rpc.Caller{unavailableCaller{}} })
+	node.changeSettings(func(settings *Settings) { settings.CAs[0].ReaderMembers = []rpc.Caller{unavailableCaller{}} })
 	checkProblem(t, node.getRenewalInfo(first), acme.ServerInternal)
 	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(first, "a.test"))))
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.ServerInternal)
 
-	node.changeSettings(func(settings *Settings) { settings.ReaderMembers = []rpc.Caller{unavailableCaller{}, current} })
+	node.changeSettings(func(settings *Settings) { settings.CAs[0].ReaderMembers = []rpc.Caller{unavailableCaller{}, current} })
 	testutil.RequireNoError(t, node.getRenewalInfo(first))
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.RateLimited)
 }

@@ -44,8 +44,8 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	// Only a signature of the key proves that the requester has it. Otherwise anyone who replays a
 	// CSR could block the key of another subscriber.
 	blockKey := request.Reason == sequencerapi.ReasonKeyCompromise && e.account == nil
-	settings := f.settings.Load()
-	reply, err := sequencerapi.Revoke.Call(settings.Sequencer, &sequencerapi.RevokeRequest{
+	routes := record.issuer.routes
+	reply, err := sequencerapi.Revoke.Call(&routes.Sequencer, &sequencerapi.RevokeRequest{
 		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(), ExpectedEntry: record.Encoded,
 	}, e.getTimeout())
 	if err != nil {
@@ -55,7 +55,7 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 		f.blockedKeys.add(record.Entry.PublicKeyInfoHash)
 	}
 	// Only a reader's copy outlasts a restore of the sequencer, and shows in the client's next request.
-	if _, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getTimeout()); err != nil {
+	if _, err := readerapi.GetStatus.Call(&routes.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getTimeout()); err != nil {
 		return err
 	}
 	if reply.AlreadyRevoked {
@@ -75,7 +75,18 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "not a certificate of this CA: %.300s", err.Error())
 	}
-	record, err := f.fetchLoggedRecord(certificate.Serial, certificate.Entry, e.getTimeout())
+	var issuerID mtc.TrustAnchorID // An entry that cannot be parsed is in no log.
+	if entry, err := mtc.ParseEntry(certificate.Entry); err == nil {
+		issuerID, _ = mtc.ParseIssuerName(entry.Issuer)
+	}
+	ca, err := f.findCertificateIssuer(issuerID, "of this issuer")
+	if err != nil {
+		return nil, err
+	}
+	if ca.IsRetired {
+		return nil, acme.NewProblem(acme.Unauthorized, "CA %v is retired, and publishes no revocations", ca.ID)
+	}
+	record, err := f.fetchLoggedRecord(ca, certificate.Serial, certificate.Entry, e.getTimeout())
 	switch {
 	case err != nil:
 		return nil, err

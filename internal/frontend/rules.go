@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,7 @@ func (f *Frontend) updateSettings(change func(configured *activeSettings, list *
 			names = append(names, rule.Subject)
 		case shardapi.RuleBlockedKey:
 			keyHashes = append(keyHashes, rule.Subject)
+		case shardapi.RuleCAShare: // assignShares reads these.
 		default:
 			active.quota.Limits.SetOverride(quota.Kind(rule.Kind), f.expandSubject(quota.Kind(rule.Kind), rule.Subject), rule.Count)
 		}
@@ -56,10 +58,18 @@ func (f *Frontend) updateSettings(change func(configured *activeSettings, list *
 	if active.Policy, err = configured.Policy.WithBlocked(names, keyHashes); err != nil {
 		return err
 	}
+	active.issuers = slices.Clone(configured.issuers)
+	assignShares(active.issuers, list.Rules)
+	for index := range active.issuers {
+		if ca := &active.issuers[index]; ca.isActive() {
+			ca.policy = active.Policy.WithIssuer(ca.ID, ca.CertificateURL, ca.CRLURL)
+		}
+	}
 	rules.configured, rules.list = configured, list
 	f.limiter.Reload(active.quota)
 	f.settings.Store(&active)
 	rules.version.Store(list.Version)
+	f.startKeyFollowers(active.issuers)
 	return nil
 }
 

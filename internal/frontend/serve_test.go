@@ -98,13 +98,13 @@ func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 
 func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16) *Frontend {
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
-	log := newFakeLog()
+	log, verifier := newFakeLog(), testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier()
 	frontend, err := New(Config{
 		Number: number, WaitForCPU: runtime.Gosched,
-		BaseURL: testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
+		BaseURL:   testBaseURL,
 		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}, Settings{
-		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, Sequencer: log, Readers: log,
+		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, CAs: []CA{{ID: caID, Verifier: verifier, Sequencer: log, Readers: log}},
 		Frontends: slices.Repeat([]rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}, int(number)+1), Limits: quota.NewLoadTestLimits(),
 		Policy: testutil.Must(profile.New(profile.Config{CAID: caID, AllowedSuffixes: []string{"test"}})),
 	})

@@ -51,7 +51,7 @@ func newSubtreeCache() *subtreeCache {
 
 // prefetchSubtree returns nil if the subtree of issued is probably cached, or else the end of a prefetch that may cache it.
 func (f *Frontend) prefetchSubtree(reader rpc.Caller, issued *issuedEntry, timeout time.Duration) <-chan struct{} {
-	cache, isCold := f.subtrees, f.config.Clock.Now().Sub(issued.order.CreatedAt()) >= coldOrderAge
+	cache, isCold := issued.issuer.subtrees, f.config.Clock.Now().Sub(issued.order.CreatedAt()) >= coldOrderAge
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	switch {
@@ -71,7 +71,7 @@ func (f *Frontend) prefetchSubtree(reader rpc.Caller, issued *issuedEntry, timeo
 			record, err := readerapi.GetBatch.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, timeout)
 			if err == nil {
 				key := subtreeKey{issued.serial.LogNumber(), record.SelectSubtree(issued.serial.Index()).Subtree}
-				_, err = f.loadSubtree(key, issued.serial, func() (*readerapi.BatchRecord, error) { return record, nil })
+				_, err = f.loadSubtree(issued.issuer, key, issued.serial, func() (*readerapi.BatchRecord, error) { return record, nil })
 			}
 			return err
 		})
@@ -84,10 +84,11 @@ func (f *Frontend) prefetchSubtree(reader rpc.Caller, issued *issuedEntry, timeo
 	return done
 }
 
-// getSignedSubtree returns subtree with the cosignatures of the batch record that certified serial.
-func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.Serial, subtree mtc.Subtree, prefetch <-chan struct{}) (*signedSubtree, error) {
+// getSignedSubtree returns subtree with the cosignatures of the batch record that certified issued.
+func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, issued *issuedEntry, subtree mtc.Subtree, prefetch <-chan struct{}) (*signedSubtree, error) {
+	ca, serial := issued.issuer, issued.serial
 	key := subtreeKey{serial.LogNumber(), subtree}
-	if cached, found := f.subtrees.GetIfPresent(key); found {
+	if cached, found := ca.subtrees.GetIfPresent(key); found {
 		return cached, nil
 	}
 	if prefetch != nil {
@@ -96,28 +97,28 @@ func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.S
 		case <-time.After(maxPrefetchWait):
 		}
 	}
-	return f.loadSubtree(key, serial, func() (*readerapi.BatchRecord, error) {
+	return f.loadSubtree(ca, key, serial, func() (*readerapi.BatchRecord, error) {
 		return readerapi.GetBatch.Call(reader, &readerapi.SerialRequest{Serial: serial}, e.getTimeout())
 	})
 }
 
 // loadSubtree verifies and caches the subtree of serial in the result of fetchRecord, unless key is cached or being loaded.
-func (f *Frontend) loadSubtree(key subtreeKey, serial mtc.Serial, fetchRecord func() (*readerapi.BatchRecord, error)) (*signedSubtree, error) {
-	return f.subtrees.Get(f.ctx, key, otter.LoaderFunc[subtreeKey, *signedSubtree](func(context.Context, subtreeKey) (*signedSubtree, error) {
+func (f *Frontend) loadSubtree(ca *issuer, key subtreeKey, serial mtc.Serial, fetchRecord func() (*readerapi.BatchRecord, error)) (*signedSubtree, error) {
+	return ca.subtrees.Get(f.ctx, key, otter.LoaderFunc[subtreeKey, *signedSubtree](func(context.Context, subtreeKey) (*signedSubtree, error) {
 		record, err := fetchRecord()
 		if err != nil {
 			return nil, err
 		}
 		selected := record.SelectSubtree(serial.Index())
-		index := slices.IndexFunc(selected.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == f.config.CA.ID() })
-		origin := mtc.LogOrigin(f.config.CA.ID(), key.logNumber)
-		if index < 0 || f.config.CA.VerifySubtree(origin, key.subtree, selected.Hash, selected.Cosignatures[index].Signature) != nil {
+		index := slices.IndexFunc(selected.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == ca.ID })
+		origin := mtc.LogOrigin(ca.ID, key.logNumber)
+		if index < 0 || ca.Verifier.VerifySubtree(origin, key.subtree, selected.Hash, selected.Cosignatures[index].Signature) != nil {
 			return nil, fmt.Errorf("%w: subtree %v lacks the CA's cosignature", errBadProof, key.subtree)
 		}
 		encoder, err := mtc.NewPEMEncoder(key.subtree, selected.Cosignatures)
-		f.subtrees.mutex.Lock()
-		defer f.subtrees.mutex.Unlock()
-		f.subtrees.end = max(f.subtrees.end, mtc.NewSerial(key.logNumber, key.subtree.End))
+		ca.subtrees.mutex.Lock()
+		defer ca.subtrees.mutex.Unlock()
+		ca.subtrees.end = max(ca.subtrees.end, mtc.NewSerial(key.logNumber, key.subtree.End))
 		return &signedSubtree{selected.Hash, encoder}, err
 	}))
 }

@@ -40,16 +40,17 @@ func TestBatchRecordIsFetchedConcurrentlyWithTheProofAndVerified(t *testing.T) {
 			return readerapi.ProveReply{Subtree: subtree}
 		})
 		frontend := newTestFrontend(t, unavailableCaller{})
-		issued := &issuedEntry{shardapi.NewOrderID(0, time.Now().Add(-age)), mtc.NewSerial(1, 0), entry, testutil.Must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))}
+		issued := &issuedEntry{nil, shardapi.NewOrderID(0, time.Now().Add(-age)), mtc.NewSerial(1, 0), entry, testutil.Must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))}
 		download := func() error {
 			e := &exchange{Request: new(httpsserver.Request), response: new(httpsserver.Response), startTime: time.Now()}
+			issued.issuer = frontend.getFirstIssuer()
 			return frontend.writeStandalone(e, issued, rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend})
 		}
 		if err := download(); !errors.Is(err, errBadProof) {
 			t.Errorf("with the cosignature of another CA, the error is %v, expected errBadProof", err)
 		}
 		frontend = newTestFrontend(t, unavailableCaller{})
-		frontend.config.CA = ca.SelectSigners()[0].Verifier()
+		frontend.getFirstIssuer().Verifier = ca.SelectSigners()[0].Verifier()
 		testutil.RequireNoError(t, download())
 	}
 }

@@ -11,14 +11,17 @@ func (f *Frontend) Suspend() {
 // IsSuspended reports whether Suspend is in effect.
 func (f *Frontend) IsSuspended() bool { return f.settings.Load().isSuspended }
 
-// getIssuanceSettings returns the settings for a decision that the policy governs, or a problem after Suspend or CAExpiry.
+// getIssuanceSettings returns the settings for a decision that the policy governs, or a problem after Suspend or once no CA can issue.
 func (f *Frontend) getIssuanceSettings() (*activeSettings, error) {
 	settings := f.settings.Load()
 	if settings.isSuspended {
 		return nil, newUnavailable("this server has not loaded the current issuance policy")
 	}
-	if expiry := f.config.CAExpiry; !expiry.IsZero() && f.config.Clock.Now().After(expiry) {
-		return nil, newUnavailable("the CA certificate has expired")
+	isUnexpired := func(ca *issuer) bool { return ca.Expiry.IsZero() || !f.config.Clock.Now().After(ca.Expiry) }
+	for index := range settings.issuers {
+		if ca := &settings.issuers[index]; ca.share > 0 && isUnexpired(ca) {
+			return settings, nil
+		}
 	}
-	return settings, nil
+	return nil, newUnavailable("the CA certificate has expired, or this server does not know the CA yet")
 }

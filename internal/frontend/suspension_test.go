@@ -9,10 +9,10 @@ import (
 
 func TestNothingIsIssuedAfterTheCACertificateExpires(t *testing.T) {
 	node, _ := startNodes(t, 1)
-	node.config.CAExpiry = time.Now().Add(time.Hour)
+	node.getFirstIssuer().Expiry = time.Now().Add(time.Hour)
 	owner := node.registerAccount(generateKey())
 	order := node.prepareOrder(owner, "a.test")
-	node.config.CAExpiry = time.Now().Add(-time.Second)
+	node.getFirstIssuer().Expiry = time.Now().Add(-time.Second)
 	if err := node.finalize(owner, order, generateKey()); !strings.Contains(fmt.Sprint(err), "the CA certificate has expired") {
 		t.Errorf("the finalization ended with %v, expected a refusal", err)
 	}

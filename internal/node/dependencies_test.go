@@ -54,9 +54,9 @@ func TestStatusOfAFrontendWithStaleBlockedKeysFollowsTheOtherFrontend(t *testing
 	})
 	local := rpc.LocalCaller{Mux: n.mux, Role: rpc.RoleFrontend}
 	server := testutil.Must(frontend.New(
-		frontend.Config{CA: n.keys.policy.CAVerifier(), MaxJobCount: 1, WaitForCPU: runtime.Gosched, Mux: n.mux, Logger: n.logger, Registerer: n.registry},
+		frontend.Config{MaxJobCount: 1, WaitForCPU: runtime.Gosched, Mux: n.mux, Logger: n.logger, Registerer: n.registry},
 		frontend.Settings{
-			Readers: local, Sequencer: local, Frontends: []rpc.Caller{local}, Shards: []rpc.Caller{local}, OrderShardCount: 1,
+			CAs: []frontend.CA{{ID: n.keys.policy.CA().ID, Readers: local, Sequencer: local}}, Frontends: []rpc.Caller{local}, Shards: []rpc.Caller{local}, OrderShardCount: 1,
 			Policy: testutil.Must(profile.New(profile.Config{CAID: n.keys.policy.CAVerifier().ID(), AllowedSuffixes: []string{"test"}})),
 		}))
 	resolver := testutil.Must(testdns.Start(testdns.Config{}))

@@ -34,16 +34,13 @@ func (n *node) startFrontend() (*role, error) {
 		return nil, err
 	}
 	server, err := frontend.New(frontend.Config{
-		Number:        uint16(n.config.Member.Number - 1),
-		BaseURL:       n.config.Cluster.ACME.URL,
-		CA:            n.keys.policy.CAVerifier(),
-		CACertificate: []byte(n.keys.trust.CACertificate),
-		CAExpiry:      n.keys.policy.CA().NotAfter,
-		Validator:     validator,
-		Clock:         n.loop,
-		MaxJobCount:   jobCount,
-		WaitForCPU:    n.probe.WaitForCPU,
-		Mux:           n.mux, Logger: n.logger, Registerer: n.registry,
+		Number:      uint16(n.config.Member.Number - 1),
+		BaseURL:     n.config.Cluster.ACME.URL,
+		Validator:   validator,
+		Clock:       n.loop,
+		MaxJobCount: jobCount,
+		WaitForCPU:  n.probe.WaitForCPU,
+		Mux:         n.mux, Logger: n.logger, Registerer: n.registry,
 	}, settings)
 	if err != nil {
 		validator.Close()
@@ -129,11 +126,13 @@ func (n *node) newFrontendSettings(cluster *config.Cluster) (frontend.Settings, 
 	settings := frontend.Settings{
 		AccountShardCount: cluster.CA.AccountShardCount,
 		OrderShardCount:   cluster.CountOrderShards(),
-		Sequencer:         n.newGroupCaller(cluster.ListRole(config.RoleSequencer)),
-		Readers:           n.newGroupCaller(readers),
-		ReaderMembers:     n.getCallers(readers),
-		Frontends:         n.getCallers(cluster.ListRole(config.RoleFrontend)),
-		Limits:            cluster.RateLimits,
+		CAs: []frontend.CA{{
+			ID: cluster.CA.ID.TrustAnchorID, Verifier: n.keys.policy.CAVerifier(), Certificate: []byte(n.keys.trust.CACertificate), Expiry: n.keys.policy.CA().NotAfter,
+			CertificateURL: cluster.Log.URL + "/ca.der", CRLURL: newCRLLocator(cluster.Log.URL),
+			Sequencer: n.newGroupCaller(cluster.ListRole(config.RoleSequencer)), Readers: n.newGroupCaller(readers), ReaderMembers: n.getCallers(readers),
+		}},
+		Frontends: n.getCallers(cluster.ListRole(config.RoleFrontend)),
+		Limits:    cluster.RateLimits,
 		Meta: acme.DirectoryMeta{
 			TermsOfService: cluster.ACME.TermsOfService, Website: cluster.ACME.Website,
 			CAAIdentities: []string{cluster.ACME.CAAIdentity}, ExternalAccountRequired: cluster.ACME.ExternalAccountRequired,

@@ -61,20 +61,24 @@ func (n *node) startPerspective() (*role, error) {
 	}, nil
 }
 
-// newPolicy returns a frontend's issuance policy.
+// newPolicy returns the issuance policy of the first CA.
 func (n *node) newPolicy(cluster *config.Cluster) (*profile.Policy, error) {
 	settings := cluster.Policy
 	settings.CAID = cluster.CA.ID.TrustAnchorID
 	settings.AllowedRanges = cluster.Validation.AllowedRanges
-	settings.CACertificateURL = cluster.Log.URL + "/ca.der"
-	var crlURLs [sequencerapi.CRLPartitionCount]string
-	for partition := range crlURLs {
-		crlURLs[partition] = sequencerapi.FormatCRLURL(cluster.Log.URL, partition)
-	}
-	settings.CRLURL = func(notAfter time.Time) string { return crlURLs[sequencerapi.SelectCRLPartition(notAfter)] }
+	settings.CACertificateURL, settings.CRLURL = cluster.Log.URL+"/ca.der", newCRLLocator(cluster.Log.URL)
 	settings.BlockedNamesFile = n.resolveClusterPath(settings.BlockedNamesFile)
 	settings.BlockedKeysFile = n.resolveClusterPath(settings.BlockedKeysFile)
 	return profile.New(settings)
+}
+
+// newCRLLocator returns profile.Config.CRLURL for the CA with prefixURL.
+func newCRLLocator(prefixURL string) func(notAfter time.Time) string {
+	var crlURLs [sequencerapi.CRLPartitionCount]string
+	for partition := range crlURLs {
+		crlURLs[partition] = sequencerapi.FormatCRLURL(prefixURL, partition)
+	}
+	return func(notAfter time.Time) string { return crlURLs[sequencerapi.SelectCRLPartition(notAfter)] }
 }
 
 // resolveClusterPath resolves a path of the cluster file, which may be empty or relative to that file.

@@ -65,11 +65,11 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewa
 	return e, limits
 }
 
-// NewReplacement returns the event of order as an exempt replacement for the certificate with serial. Its counter is on
+// NewReplacement returns the event of order as an exempt replacement for the certificate with caIndex and serial. Its counter is on
 // certificateShard, which has issued that certificate, because the names of order may select any shard.
-func (l *Limiter) NewReplacement(order shardapi.OrderID, serial mtc.Serial, certificateShard uint16) *Event {
+func (l *Limiter) NewReplacement(order shardapi.OrderID, caIndex int, serial mtc.Serial, certificateShard uint16) *Event {
 	e := l.newEvent(order.GetEventID(), order.Shard())
-	attempts := newAttempts(computeKey("replacement", strconv.FormatUint(uint64(serial), 10)), replacementAttemptCount, attemptPeriod)
+	attempts := newAttempts(computeKey("replacement", strconv.Itoa(caIndex), strconv.FormatUint(uint64(serial), 10)), replacementAttemptCount, attemptPeriod)
 	e.demands = []demand{{Demand: attempts, shard: certificateShard}}
 	return e
 }

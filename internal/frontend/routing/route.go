@@ -27,13 +27,11 @@ const (
 	maxAskedFrontends = 3
 )
 
-// The destinations that take the place of a shard's index.
-const (
-	readersIndex   = math.MaxUint16
-	sequencerIndex = math.MaxUint16 - 1
-)
+// firstCAIndex takes the place of a shard's index for the readers of the first CA. Its sequencer, and then the readers and the
+// sequencer of each further CA, have the following numbers.
+const firstCAIndex = 1 << 15
 
-// Route is an rpc.Caller for one shard, for the readers or for the sequencer.
+// Route is an rpc.Caller for one shard, or for the readers or the sequencer of one CA.
 type Route struct {
 	shard  uint16
 	direct atomic.Pointer[rpc.Caller]
@@ -69,6 +67,8 @@ func (r *relay) Send(method uint16, request []byte, timeout time.Duration, done 
 
 func (r *Route) getDirect() rpc.Caller { return *r.direct.Load() }
 
+func (r *Route) isForReaders() bool { return r.shard >= firstCAIndex && r.shard%2 == 0 }
+
 func (r *Route) hasLongOutage() bool {
 	failureTime := r.failureTime.Load()
 	return failureTime != nil && time.Since(*failureTime) >= downAfter
@@ -85,7 +85,7 @@ func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done 
 	switch current := r.relay.Load(); {
 	case current != nil:
 		r.sendRelayed(current, method, request, timeout, done)
-	case r.failureTime.Load() == nil || r.shard >= sequencerIndex: // Only a shard counts as down.
+	case r.failureTime.Load() == nil || r.shard >= firstCAIndex: // Only a shard counts as down.
 		r.sendDirect(method, request, timeout, done)
 	default:
 		if r.hasLongOutage() {
@@ -193,10 +193,10 @@ func (r *Route) WaitForBacklog(timeout time.Duration) bool {
 // isAnswering makes a cheap call that only a working destination answers.
 func (r *Route) isAnswering(destination rpc.Caller) bool {
 	var err error
-	switch r.shard {
-	case readersIndex:
+	switch {
+	case r.isForReaders():
 		_, err = readerapi.ListLandmarks.Call(destination, &rpc.Empty{}, probeTimeout) // Like a proof, it needs no sequencer.
-	case sequencerIndex:
+	case r.shard >= firstCAIndex:
 		_, err = sequencerapi.LocateSerial.Call(destination, &sequencerapi.SerialRequest{}, probeTimeout)
 	default:
 		var reply *shardapi.AccountReply
@@ -209,7 +209,7 @@ func (r *Route) isAnswering(destination rpc.Caller) bool {
 
 // probe updates the state of the route. frontends are those that can relay.
 func (r *Route) probe(frontends []rpc.Caller) {
-	if r.shard == readersIndex && r.isSearching.CompareAndSwap(false, true) {
+	if r.isForReaders() && r.isSearching.CompareAndSwap(false, true) {
 		go func() { // Its timeouts must not delay the probes.
 			defer r.isSearching.Store(false)
 			r.currentReaderRelay.Store(r.findRelayAroundStaleReaders(frontends))

@@ -16,30 +16,68 @@ import (
 const probeInterval = 250 * time.Millisecond
 
 type table struct {
-	routes         []*Route // by shard number
+	routes         []*Route    // by shard number
+	cas            []*CARoutes // by CA index; nil unless the CA is active
 	otherFrontends []rpc.Caller
+}
+
+// CA holds the callers of one CA. Both are nil unless it is active.
+type CA struct{ Readers, Sequencer rpc.Caller }
+
+// CARoutes holds the routes for a CA.
+type CARoutes struct{ Readers, Sequencer Route }
+
+func (t *table) listRoutes() (routes []*Route) {
+	for _, ca := range t.cas {
+		if ca != nil {
+			routes = append(routes, &ca.Readers, &ca.Sequencer)
+		}
+	}
+	return append(routes, t.routes...)
+}
+
+// findRoute returns the route whose field shard is index, or nil.
+func (t *table) findRoute(index uint16) *Route {
+	switch caIndex := int(index-firstCAIndex) / 2; {
+	case int(index) < len(t.routes):
+		return t.routes[index]
+	case index < firstCAIndex || caIndex >= len(t.cas) || t.cas[caIndex] == nil:
+		return nil
+	case index%2 == 0:
+		return &t.cas[caIndex].Readers
+	default:
+		return &t.cas[caIndex].Sequencer
+	}
 }
 
 // Router watches the routes of one frontend, and relays for the others. It is safe for concurrent use.
 type Router struct {
 	table atomic.Pointer[table]
-	// Readers and Sequencer are usable after the first Reload.
-	Readers, Sequencer Route
 }
 
 // NewRouter returns a router that answers the other frontends on mux. It needs calls of Reload and Monitor.
 func NewRouter(mux *rpc.Mux) *Router {
-	r := &Router{Readers: Route{shard: readersIndex}, Sequencer: Route{shard: sequencerIndex}}
+	r := new(Router)
 	r.table.Store(new(table))
 	relayCall.Handle(mux, r.handleRelay)
 	return r
 }
 
-// Reload returns a route for each of shards. All routes keep their state from an earlier call. Calls must not overlap.
-func (r *Router) Reload(shards []rpc.Caller, readers, sequencer rpc.Caller, otherFrontends []rpc.Caller) []*Route {
-	r.Readers.direct.Store(&readers)
-	r.Sequencer.direct.Store(&sequencer)
-	previous, next := r.table.Load(), &table{otherFrontends: otherFrontends}
+// Reload returns the routes for each of shards and cas. All routes keep their state from an earlier call. Calls must not overlap.
+func (r *Router) Reload(shards []rpc.Caller, cas []CA, otherFrontends []rpc.Caller) ([]*Route, []*CARoutes) {
+	previous, next := r.table.Load(), &table{cas: make([]*CARoutes, len(cas)), otherFrontends: otherFrontends}
+	copy(next.cas, previous.cas)
+	for index, ca := range cas {
+		if ca.Sequencer == nil {
+			next.cas[index] = nil
+			continue
+		}
+		if first := uint16(firstCAIndex + 2*index); next.cas[index] == nil {
+			next.cas[index] = &CARoutes{Readers: Route{shard: first}, Sequencer: Route{shard: first + 1}}
+		}
+		next.cas[index].Readers.direct.Store(&ca.Readers)
+		next.cas[index].Sequencer.direct.Store(&ca.Sequencer)
+	}
 	for number, shard := range shards {
 		route := &Route{shard: uint16(number)}
 		if number < len(previous.routes) {
@@ -49,7 +87,7 @@ func (r *Router) Reload(shards []rpc.Caller, readers, sequencer rpc.Caller, othe
 		next.routes = append(next.routes, route)
 	}
 	r.table.Store(next)
-	return next.routes
+	return next.routes, next.cas
 }
 
 // Monitor probes the routes until ctx ends. The first Reload must precede it.
@@ -57,7 +95,7 @@ func (r *Router) Monitor(ctx context.Context) {
 	// All frontends probe at the same instants, so that an idle shard confirms their reads together.
 	for timeutil.Sleep(ctx, timeutil.UntilMultiple(time.Duration(time.Now().UnixNano()), probeInterval)) == nil {
 		current := r.table.Load()
-		for _, route := range append([]*Route{&r.Readers, &r.Sequencer}, current.routes...) {
+		for _, route := range current.listRoutes() {
 			if !route.isProbing.Swap(true) {
 				go func() {
 					route.probe(current.otherFrontends)
@@ -69,17 +107,9 @@ func (r *Router) Monitor(ctx context.Context) {
 }
 
 func (r *Router) handleRelay(request *relayRequest, reply func(*relayReply, error)) {
-	var route *Route
-	switch routes := r.table.Load().routes; {
-	case int(request.Shard) < len(routes):
-		route = routes[request.Shard]
-	case request.Shard == readersIndex:
-		route = &r.Readers
-	case request.Shard == sequencerIndex:
-		route = &r.Sequencer
-	}
-	if route == nil || route.direct.Load() == nil {
-		reply(nil, fmt.Errorf("%w: the frontend knows no shard with the index %d", rpc.ErrUnavailable, request.Shard))
+	route := r.table.Load().findRoute(request.Shard)
+	if route == nil {
+		reply(nil, fmt.Errorf("%w: the frontend knows no shard or CA with the index %d", rpc.ErrUnavailable, request.Shard))
 		return
 	}
 	route.getDirect().Send(request.Method, request.Request, request.Timeout, func(encoded []byte, err error) {

@@ -63,9 +63,9 @@ func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFront
 			frontend.shard.mux, frontend.peer.mux = shard, muxes[1-index]
 			frontend.reader.mux = reader
 			frontend.sequencer.mux = sequencer
-			routes := router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})},
-				rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.reader}), rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.sequencer}), []rpc.Caller{&frontend.peer})
-			frontend.router, frontend.route, frontend.readerRoute = router, routes[0], &router.Readers
+			routes, cas := router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})},
+				[]CA{{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.reader}), rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.sequencer})}}, []rpc.Caller{&frontend.peer})
+			frontend.router, frontend.route, frontend.readerRoute = router, routes[0], &cas[0].Readers
 			go router.Monitor(t.Context())
 		}
 		test(t, &frontends[0], &frontends[1])
@@ -185,8 +185,8 @@ func TestRelayToACurrentReaderReplacesOneToAStaleReader(t *testing.T) {
 		synctest.Sleep(time.Minute)
 		third, currentReader := &testLink{mux: rpc.NewMux()}, &testLink{mux: first.reader.mux}
 		currentReader.listsBlockedKeys.Store(true)
-		NewRouter(third.mux).Reload(nil, currentReader, &first.sequencer, nil)
-		first.router.Reload(nil, first.readerRoute.getDirect(), &first.sequencer, []rpc.Caller{&first.peer, third})
+		NewRouter(third.mux).Reload(nil, []CA{{currentReader, &first.sequencer}}, nil)
+		first.router.Reload(nil, []CA{{first.readerRoute.getDirect(), &first.sequencer}}, []rpc.Caller{&first.peer, third})
 		synctest.Sleep(5 * probeTimeout)
 		if _, err := readerapi.ListBlockedKeys.Call(first.readerRoute, &readerapi.BlockedKeysRequest{}, requestTimeout); err != nil {
 			t.Errorf("the call to the current reader failed: %v", err)
@@ -202,14 +202,14 @@ func TestCallsToTheSequencerAreRelayedButNeverFailEarly(t *testing.T) {
 	runFrontends(t, func(t *testing.T, first, second *testFrontend) {
 		checkCall := func(timeout time.Duration) {
 			t.Helper()
-			if _, err := sequencerapi.LocateSerial.Call(&first.router.Sequencer, &sequencerapi.SerialRequest{}, timeout); err != nil {
+			if _, err := sequencerapi.LocateSerial.Call(&first.router.table.Load().cas[0].Sequencer, &sequencerapi.SerialRequest{}, timeout); err != nil {
 				t.Errorf("the call to the sequencer failed: %v", err)
 			}
 		}
 		first.sequencer.isCut.Store(true)
 		checkCall(probeTimeout + 2*probeInterval)
 		synctest.Sleep(time.Minute)
-		if !first.router.Sequencer.IsRelayed() || second.router.Sequencer.IsRelayed() {
+		if !first.router.table.Load().cas[0].Sequencer.IsRelayed() || second.router.table.Load().cas[0].Sequencer.IsRelayed() {
 			t.Error("expected that only the first frontend reports a relay")
 		}
 

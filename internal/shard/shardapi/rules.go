@@ -22,10 +22,12 @@ var (
 // MaxRuleBytes bounds the subjects and comments of all rules, which every frontend copies after a change.
 const MaxRuleBytes = 2 << 20
 
-// The kinds of rules that block their subject. Every other kind is the key of a rate limit.
+// Every other kind of rule is the key of a rate limit.
 const (
 	RuleBlockedName = "blocked_name"
 	RuleBlockedKey  = "blocked_key"
+	// RuleCAShare gives the CA whose ID is the subject a percentage of the names. All rules of this kind are replaced together.
+	RuleCAShare = "ca_share"
 )
 
 // Rule blocks a name or a key, or replaces the count of one rate limit for one subject. A subject names an account by its ID.

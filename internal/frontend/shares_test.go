@@ -1,0 +1,126 @@
+package frontend
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+var firstCAID, secondCAID, reserveCAID = parseCAID("32473.1"), parseCAID("32473.3"), parseCAID("32473.4")
+
+func parseCAID(text string) mtc.TrustAnchorID { return testutil.Must(mtc.ParseTrustAnchorID(text)) }
+
+// addFurtherCAs adds an active CA that is unreachable, and a reserve.
+func addFurtherCAs(settings *Settings) {
+	settings.CAs = append(settings.CAs, CA{ID: secondCAID, Sequencer: unavailableCaller{}, Readers: unavailableCaller{}}, CA{ID: reserveCAID})
+}
+
+func (n *testNode) setSecondShare(percent int) error {
+	_, err := n.setShares(n.t.Context(), &ShareChange{Shares: []Share{{CAID: firstCAID, Percent: totalShare - percent}, {CAID: secondCAID, Percent: percent}}})
+	return err
+}
+
+func TestSharesDivideTheNames(t *testing.T) {
+	first, second := startNodes(t, 2, addFurtherCAs)
+	listMovedNames := func() (indexes []int) {
+		for index := range 10_000 {
+			name := acme.Identifier{Type: acme.IdentifierDNS, Value: fmt.Sprint("site", index, ".test")}
+			if testutil.Must(second.selectIssuer(second.settings.Load(), name)).ID == secondCAID {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	var previous []int
+	for _, percent := range []int{10, 100, 0} {
+		testutil.RequireNoError(t, first.setSecondShare(percent))
+		second.registerAccount(generateKey())
+		testutil.WaitUntil(t, time.Minute, func() error {
+			if share := second.ListShares().Shares[1].Percent; share != percent {
+				return fmt.Errorf("the share is %d, expected %d", share, percent)
+			}
+			return nil
+		})
+		moved := listMovedNames()
+		if len(moved) < percent*90 || len(moved) > percent*110 || percent > 0 && len(previous) > 0 && !slices.Contains(moved, previous[0]) {
+			t.Errorf("with a share of %d%%, the second CA has %d of 10,000 names", percent, len(moved))
+		}
+		previous = moved
+	}
+}
+
+func TestInvalidSharesChangeNothing(t *testing.T) {
+	node, _ := startNodes(t, 1, addFurtherCAs)
+	node.config.CheckCA = func(int) error { return errors.New("no leader") }
+	for expected, shares := range map[string][]Share{
+		"add up to 90":        {{CAID: firstCAID, Percent: 90}},
+		"is 110, expected":    {{CAID: firstCAID, Percent: 110}, {CAID: secondCAID, Percent: -10}},
+		"has two shares":      {{CAID: firstCAID, Percent: 50}, {CAID: firstCAID, Percent: 50}},
+		"is not active":       {{CAID: reserveCAID, Percent: 100}},
+		"is not in this":      {{CAID: parseCAID("32473.9"), Percent: 100}},
+		"check): no leader":   {{CAID: secondCAID, Percent: 100}},
+		"add up to 0, expect": nil,
+	} {
+		if _, err := node.setShares(t.Context(), &ShareChange{Shares: shares}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%v: the error is %v, expected %q", shares, err, expected)
+		}
+	}
+	settings := node.settings.Load().Settings
+	settings.CAs = slices.Concat([]CA{{ID: firstCAID, IsRetired: true}}, settings.CAs[1:])
+	if err := node.Reload(settings); err == nil || !strings.Contains(err.Error(), "cannot retire") {
+		t.Errorf("the retirement of the CA with all names gives the error %v", err)
+	}
+	if shares := node.ListShares().Shares; len(node.getRules().Rules) != 0 || shares[0] != (Share{firstCAID, totalShare, "active"}) {
+		t.Errorf("the shares are %v, expected no change", shares)
+	}
+}
+
+func TestFrontendSubstitutesNoCAForOneThatItLacks(t *testing.T) {
+	node := newTestFrontend(t, unavailableCaller{})
+	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: totalShare}}
+	testutil.RequireNoError(t, node.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
+	if ca, err := node.selectIssuer(node.settings.Load(), acme.Identifier{Value: "a.test"}); err == nil || node.CheckShares() == nil {
+		t.Errorf("the issuer is %+v, expected an error", ca)
+	}
+}
+
+func TestOnlyACAWithAShareConfirmsTheBlockedKeys(t *testing.T) {
+	blocked, readers := mtc.Hash{1}, rpc.NewMux()
+	readerapi.ListBlockedKeys.Handle(readers, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{Hashes: []mtc.Hash{blocked}, Next: 1}, nil) })
+	})
+	first := newTestFrontend(t, unavailableCaller{})
+	settings := first.settings.Load().Settings
+	settings.CAs = []CA{
+		{ID: firstCAID, Sequencer: unavailableCaller{}, Readers: unavailableCaller{}},
+		{ID: secondCAID, Sequencer: unavailableCaller{}, Readers: rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend}},
+	}
+	config := first.config
+	config.Mux, config.Registerer = rpc.NewMux(), prometheus.NewRegistry()
+	node := testutil.Must(New(config, settings))
+	defer node.Close()
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if node.settings.Load().issuers[1].keyCursor.Load() == nil {
+			return errors.New("the second CA's keys are not copied")
+		}
+		return nil
+	})
+	if !node.isKeyBlocked(blocked) || node.CheckBlockedKeys() == nil {
+		t.Error("expected the key of the CA without a share, but no confirmation by it")
+	}
+	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: firstCAID.String(), Count: 99}, {Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: 1}}
+	testutil.RequireNoError(t, node.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
+	testutil.WaitUntil(t, time.Minute, node.CheckBlockedKeys)
+}
