@@ -1,7 +1,14 @@
 # An overloaded resolver failed healthy sites
 
-**Not fixed.** With `num-queries-per-thread: 8`, `TestOverloadedUnboundIsALocalFailure` got `dns` problems for 403 of 800 healthy names in one run of the whole suite. Beside another such run it failed in 1 of 36,
-with 205. Both runs also had `serverInternal` results, so the overload was noticed for a part of the time.
+**Symptom.** With `num-queries-per-thread: 8`, `TestOverloadedUnboundIsALocalFailure` got `dns` problems for 403 of 800 healthy names in one run of the whole suite. Beside another such run it failed in 1 of 36.
 
-The cause is not known. A failure counts as the CA's own only if a probe has failed since the check began, or the top-level domain does not resolve. Both are samples, and an overloaded Unbound still answers some queries.
-Whether the failure existed before DNS sockets were read in ticks was not tested.
+**Cause.** A resolver that has never answered a probe's random name counts as isolated, and its failures as those of the sites. The first probe waits 500 ms, and the test's name server takes 300. If that probe is late, the
+overload begins before a second one, and none passes until the overload is over. In 120 runs with logged probes the first was in time, and all passed. With the first responses 250 ms later, 10 of 20 runs failed with the same message.
+The probes of the two original failures were not logged. In production the same follows from a frontend that starts beside a cold resolver during a storm.
+
+| Option | Result |
+|---|---|
+| An answer for the root zone also shows that the resolver is not isolated | `TestBrokenSiteFailsOnAnIsolatedNetwork` fails: behind a resolver that filters the random names, no broken site would ever become `invalid`. |
+| **One more random name at the start, which is retransmitted for a minute** | Chosen. It reaches the resolver before the load does, and a late answer counts. |
+
+A shared resolver that is overloaded before a frontend starts, and answers none of its random names, still looks like one that filters them.

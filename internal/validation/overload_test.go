@@ -163,6 +163,27 @@ func TestOverloadedUnboundIsALocalFailure(t *testing.T) {
 	}
 }
 
+// The resolver answers single labels as from its cache. A probe of its first 200 ms takes 1 s, and all other queries are dropped.
+func TestOverloadAfterALateFirstProbeIsALocalFailure(t *testing.T) {
+	t.Parallel()
+	conn := testutil.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer conn.Close()
+	getStartTime := sync.OnceValue(time.Now)
+	go func() {
+		_ = dns.ActivateAndServe(nil, conn, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			name, isEarly := query.Question[0].Name, time.Since(getStartTime()) < 200*time.Millisecond
+			reply := func() { _ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true}}).SetReply(query)) }
+			if dns.CountLabel(name) <= 1 {
+				reply()
+			} else if isEarly && strings.HasPrefix(name, "probe.") {
+				time.AfterFunc(time.Second, reply)
+			}
+		}))
+	}()
+	_, problem := newFixture(t, Config{Resolvers: []string{conn.LocalAddr().String()}, RetryPeriod: DefaultRetryPeriod}).checkCAA("www.site.test")
+	checkProblem(t, problem, acme.ServerInternal, "overloaded")
+}
+
 func TestSilentDomainBehindUnboundIsTheSubscribersFailure(t *testing.T) {
 	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, ResponseTimeout: 2 * time.Second}).checkCAA("silent.test")
 	checkProblem(t, problem, acme.DNS, "name servers")

@@ -13,9 +13,10 @@ import (
 const (
 	probeInterval = time.Second
 	// minProbeInterval replaces probeInterval after a SERVFAIL, which may be the first sign of an outage.
-	minProbeInterval    = 250 * time.Millisecond
-	probeTimeout        = 500 * time.Millisecond
-	confirmationTimeout = 1500 * time.Millisecond
+	minProbeInterval      = 250 * time.Millisecond
+	probeTimeout          = 500 * time.Millisecond
+	confirmationTimeout   = 1500 * time.Millisecond
+	firstRecursionTimeout = time.Minute
 	// confirmationNameCount is large enough that a few unreachable root name servers fail no majority of the names.
 	confirmationNameCount = 8
 	maxRecoveryDuration   = 30 * time.Second
@@ -76,6 +77,17 @@ type probeResult struct {
 func (c *Client) StartProbes() {
 	for _, m := range c.monitors {
 		go m.run()
+		go m.runFirstRecursion()
+	}
+}
+
+// runFirstRecursion waits longer than a probe for one random name. A resolver with a cold cache can miss the first probe, and
+// the later ones through overload. It would then count as isolated, and its timeouts as the sites' failures.
+func (m *monitor) runFirstRecursion() {
+	if m.runProbe(1, firstRecursionTimeout).answerCount > 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.hasRecursed = true
 	}
 }
 
