@@ -12,3 +12,6 @@ The probes of the two original failures were not logged. In production the same 
 | **One more random name at the start, which is retransmitted for a minute** | Chosen. It reaches the resolver before the load does, and a late answer counts. |
 
 A shared resolver that is overloaded before a frontend starts, and answers none of its random names, still looks like one that filters them.
+
+**A second cause is not fixed.** With the late first responses, 3 of 60 runs still fail. In the one with logged probes, no probe failed for 8 s of the overload, and 3 names were blamed.
+The other two had 323 and 385. A probe is one sample, so the share of the real lookups of unrelated domains that time out would be better evidence.
