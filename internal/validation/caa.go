@@ -105,7 +105,7 @@ func describeCAASet(owner string, answer resolver.Answer) RecordSet {
 func (c *check) startCAALookups(name string) {
 	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
 		if c.caaLookups[name] == nil {
-			c.caaLookups[name] = c.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeCAA})
+			c.caaLookups[name] = c.startLookup(resolver.Question{Name: name, Type: resolver.TypeCAA})
 		}
 	}
 }

@@ -38,8 +38,10 @@ type check struct {
 	startTime time.Time
 	deadline  time.Time // the end of the retry period
 	isRetry   bool
-	timer     *time.Timer // of waitForLookup
-	attempt   attempt     // the one in progress
+	// hasDroppedQuery is set once the resolvers have failed or delayed a lookup by dropping queries after the fault horizon.
+	hasDroppedQuery bool
+	timer           *time.Timer // of waitForLookup
+	attempt         attempt     // the one in progress
 }
 
 // attempt describes the steps that got no answer. The attempt may go on after one, as with IPv4 after IPv6, but its
@@ -140,6 +142,11 @@ func (c *check) getStepTimeout() time.Duration {
 	return min(timeout, c.config.ResponseTimeout)
 }
 
+// startLookup asks for controls only after the fault horizon, so a check that passes sooner sends none.
+func (c *check) startLookup(question resolver.Question) *resolver.Lookup {
+	return c.resolver.StartWithControls(question, c.getFaultHorizon())
+}
+
 // waitForLookup reports whether lookup finishes by deadline.
 func (c *check) waitForLookup(lookup *resolver.Lookup, deadline time.Time) bool {
 	select {
@@ -165,6 +172,7 @@ func (c *check) waitForLookup(lookup *resolver.Lookup, deadline time.Time) bool 
 // getAnswer returns the result of a lookup of name, or a timeout if it has none yet. It notes a temporary error in the attempt.
 func (c *check) getAnswer(name string, lookup *resolver.Lookup) (resolver.Answer, error) {
 	answer, err := lookup.GetResult()
+	c.hasDroppedQuery = c.hasDroppedQuery || c.resolver.HasDroppedQuery(lookup)
 	switch {
 	case err == nil:
 	case errors.Is(err, resolver.ErrUnavailable):

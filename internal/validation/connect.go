@@ -133,8 +133,8 @@ func (c *check) findAddresses(host string) ([]netip.Addr, *acme.Problem) {
 	var addresses []netip.Addr
 	var problem *acme.Problem
 	lookups := [...]*resolver.Lookup{
-		c.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
-		c.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeA}),
+		c.startLookup(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
+		c.startLookup(resolver.Question{Name: host, Type: resolver.TypeA}),
 	}
 	startTime, timeout := time.Now(), c.getStepTimeout()
 	for index, lookup := range lookups {

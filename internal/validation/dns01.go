@@ -39,7 +39,7 @@ func (c *check) validateDNS(request *Request) *acme.Problem {
 }
 
 func (c *check) lookUpText(name string) (resolver.Answer, error) {
-	lookup := c.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT})
+	lookup := c.startLookup(resolver.Question{Name: name, Type: resolver.TypeTXT})
 	c.waitForLookup(lookup, time.Now().Add(c.getStepTimeout()))
 	return c.getAnswer(name, lookup)
 }

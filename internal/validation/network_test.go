@@ -67,6 +67,8 @@ type simulatedNetwork struct {
 	// getResponse, if set, replaces the HTTP responses. Its empty result is never sent.
 	getResponse func(address netip.AddrPort, request *http.Request) string
 	omitsADBit  bool
+	// maxBurstSize, if set, is how many recursions the resolver accepts from one UDP socket at one instant. It drops the others.
+	maxBurstSize int
 	// secondResolver, if set, has the faults of another resolver.
 	secondResolver *simulatedNetwork
 
@@ -268,11 +270,16 @@ type datagramConn struct {
 	deadline  time.Time
 	closed    chan struct{}
 	closeOnce sync.Once
+	burstTime time.Time
+	burstSize int
 }
 
 func (c *datagramConn) Write(query []byte) (int, error) {
 	if c.network.findFault(time.Now(), func(f *fault) bool { return f.isResolverStopped }) != nil {
 		return 0, syscall.ECONNREFUSED
+	}
+	if c.dropsQuery(query) {
+		return len(query), nil
 	}
 	query = slices.Clone(query)
 	go func() {
@@ -281,6 +288,18 @@ func (c *datagramConn) Write(query []byte) (int, error) {
 		}
 	}()
 	return len(query), nil
+}
+
+func (c *datagramConn) dropsQuery(packed []byte) bool {
+	var query dns.Msg
+	if c.network.maxBurstSize == 0 || query.Unpack(packed) != nil || !isRecursion(query.Question[0]) {
+		return false
+	}
+	if now := time.Now(); now.After(c.burstTime) {
+		c.burstTime, c.burstSize = now, 0
+	}
+	c.burstSize++
+	return c.burstSize > c.network.maxBurstSize
 }
 
 func (c *datagramConn) Read(buffer []byte) (int, error) {

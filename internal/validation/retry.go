@@ -79,6 +79,8 @@ func (c *check) findLocalFailure(ctx context.Context) *acme.Problem {
 		return c.attempt.localFailure
 	case c.pauses.getLastPause().After(since):
 		return newLocalFailure("the CA's process was paused during the check")
+	case c.hasDroppedQuery:
+		return newLocalFailure("the CA's resolver is overloaded or unreachable, and has dropped queries")
 	case c.attempt.lookupErr != nil:
 		if err := c.resolver.FindOutage(ctx, c.attempt.lookupName, c.attempt.lookupErr, since); err != nil {
 			return newLocalFailure("looking up %s: %v", c.attempt.lookupName, err)

@@ -1,12 +1,14 @@
 package validation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -424,6 +426,68 @@ func TestOverloadedResolverFailsNoHealthyDomain(t *testing.T) {
 			running.Wait()
 		})
 	}
+}
+
+// The resolver's queue holds two recursions and drains between bursts, so every probe passes.
+func TestResolverThatDropsBurstsFailsNoHealthySite(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{methodHTTP, methodDNS, MethodCAA} {
+		for _, secondResolver := range []*simulatedNetwork{nil, {faults: evidentFaults["stopped resolver"].during(0, forever)}} {
+			simulate(t, func(t *testing.T) {
+				// The site's delay also fails a check whose lookup is answered late.
+				n := &simulatedNetwork{maxBurstSize: 2, siteDelay: 4 * time.Second, secondResolver: secondResolver}
+				counts := n.start(t, Config{}).countResults(n, method, "www.site%d.test", 200)
+				if counts[acme.ServerInternal] == 0 || counts[acme.ServerInternal]+counts[""] != 200 {
+					t.Errorf("%s: results by problem type: %v, expected local failures and no others", method, counts)
+				}
+			})
+		}
+	}
+}
+
+// Silent domains are almost all of the load, and share their batches with the other checks.
+func TestManySilentDomainsAreNoOverload(t *testing.T) {
+	t.Parallel()
+	for _, secondResolver := range []*simulatedNetwork{nil, {maxBurstSize: 2}} {
+		simulate(t, func(t *testing.T) {
+			silent := fault{responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return strings.Contains(q.Name, "silent") }}
+			n := &simulatedNetwork{faults: slices.Concat(silent.during(0, forever), partialFaults["dropped connections"].during(0, forever))}
+			if n.secondResolver = secondResolver; secondResolver != nil {
+				secondResolver.faults = n.faults
+			}
+			v := n.start(t, Config{})
+			var running sync.WaitGroup
+			for _, load := range []struct {
+				method, nameFormat string
+				count              int
+				expected           acme.ProblemType
+			}{{MethodCAA, "www.silent%d.test", 1000, acme.DNS}, {methodHTTP, "firewall%d.test", 10, acme.Connection}, {methodDNS, "site%d.test", 10, ""}} {
+				running.Go(func() {
+					if counts := v.countResults(n, load.method, load.nameFormat, load.count); counts[load.expected] != load.count || time.Since(n.origin) > maxFailureDuration {
+						t.Errorf("%s: results by problem type: %v after %s, expected only %q", load.nameFormat, counts, time.Since(n.origin), load.expected)
+					}
+				})
+			}
+			running.Wait()
+		})
+	}
+}
+
+// countResults runs checkCount checks at once, and counts their problem types; "" means passed.
+func (f *fixture) countResults(n *simulatedNetwork, method, nameFormat string, checkCount int) map[acme.ProblemType]int {
+	counts := make(map[acme.ProblemType]int)
+	var mutex sync.Mutex
+	var running sync.WaitGroup
+	for index := range checkCount {
+		running.Go(func() {
+			problem, _ := f.runCheck(n, method, fmt.Sprintf(nameFormat, index))
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts[cmp.Or(problem, new(acme.Problem)).Type]++
+		})
+	}
+	running.Wait()
+	return counts
 }
 
 // No attempt gets the answers for all names.

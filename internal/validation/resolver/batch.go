@@ -128,29 +128,38 @@ func (b *batch) exchangeUDP(server string) {
 	defer closeConn()
 	firstID := uint16(rand.Uint32())
 	hasResponse := make([]bool, len(b.lookups))
+	var controls []*control // Their IDs follow those of the lookups.
+	var sentControlCount int
 	encodeQuery := func(buffer []byte, index int) []byte {
-		if lookup := b.lookups[index]; !lookup.finished.Load() && !lookup.isContinuing.Load() {
-			return appendQuery(buffer, firstID+uint16(index), lookup.question)
+		if controlIndex := index - len(b.lookups); controlIndex >= sentControlCount {
+			return appendQuery(buffer, firstID+uint16(index), controls[controlIndex].question)
+		} else if controlIndex < 0 && b.lookups[index].needsQuery() {
+			return appendQuery(buffer, firstID+uint16(index), b.lookups[index].question)
 		}
 		return nil
 	}
+	handleResponse := func(response []byte) { b.handleResponse(server, response, firstID, hasResponse, controls) }
 	for delay := firstRetransmitDelay; ; delay = min(2*delay, maxRetransmitDelay) {
-		if socketloop.WriteDatagrams(conn, len(b.lookups), encodeQuery) != nil {
+		if socketloop.WriteDatagrams(conn, len(b.lookups)+len(controls), encodeQuery) != nil {
 			return
 		}
+		sentControlCount = len(controls)
 		clear(hasResponse)
 		err := conn.SetReadDeadline(time.Now().Add(delay))
 		for err == nil && b.ctx.Err() == nil {
-			err = socketloop.ReadDatagrams(conn, func(response []byte) { b.handleResponse(server, response, firstID, hasResponse) })
+			err = socketloop.ReadDatagrams(conn, handleResponse)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
+		}
+		if created := b.createControl(server); created != nil {
+			controls = append(controls, created)
 		}
 	}
 }
 
 // handleResponse accepts one response for each transmission of a query, and marks it in hasResponse.
-func (b *batch) handleResponse(server string, response []byte, firstID uint16, hasResponse []bool) {
+func (b *batch) handleResponse(server string, response []byte, firstID uint16, hasResponse []bool, controls []*control) {
 	if len(response) < 2 {
 		return
 	}
@@ -159,6 +168,9 @@ func (b *batch) handleResponse(server string, response []byte, firstID uint16, h
 	}
 	id := binary.BigEndian.Uint16(response)
 	index := int(id - firstID)
+	if controlIndex := index - len(b.lookups); controlIndex >= 0 && controlIndex < len(controls) {
+		controls[controlIndex].handleResponse(response, id)
+	}
 	if index >= len(b.lookups) || hasResponse[index] {
 		return
 	}

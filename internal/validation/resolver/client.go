@@ -98,10 +98,18 @@ type Lookup struct {
 	done         chan struct{}    // closed once answer and err are written
 	answer       Answer
 	err          error
+
+	controlStart time.Time // see StartWithControls; not changed once the lookup is sent
+	controlMutex sync.Mutex
+	controls     []*control
 }
 
 // Start begins a lookup.
-func (c *Client) Start(question Question) *Lookup {
+func (c *Client) Start(question Question) *Lookup { return c.StartWithControls(question, time.Time{}) }
+
+// StartWithControls begins a lookup whose retransmissions after controlStart, unless that is zero, are each followed by
+// a control for HasDroppedQuery.
+func (c *Client) StartWithControls(question Question, controlStart time.Time) *Lookup {
 	if err := checkName(question.Name); err != nil {
 		lookup := newLookup(question)
 		lookup.finish(Answer{}, err)
@@ -110,9 +118,13 @@ func (c *Client) Start(question Question) *Lookup {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if lookup := c.queued[question]; lookup != nil {
+		if lookup.controlStart.IsZero() || !controlStart.IsZero() && controlStart.Before(lookup.controlStart) {
+			lookup.controlStart = controlStart
+		}
 		return lookup
 	}
 	lookup := newLookup(question)
+	lookup.controlStart = controlStart
 	c.queued[question] = lookup
 	switch len(c.queued) {
 	case 1:
@@ -154,6 +166,8 @@ func (c *Client) takeBatch() *batch {
 func newLookup(question Question) *Lookup {
 	return &Lookup{question: question, done: make(chan struct{})}
 }
+
+func (l *Lookup) needsQuery() bool { return !l.finished.Load() && !l.isContinuing.Load() }
 
 func (l *Lookup) setNeedsTCP(needsTCP bool) {
 	for ; l != nil; l = l.parent {

@@ -32,6 +32,7 @@ func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
 	}
 	next := newLookup(Question{Name: partial.alias, Type: lookup.question.Type})
 	next.parent = lookup
+	next.controlStart = lookup.controlStart
 	next.aliasCount = lookup.aliasCount + 1
 	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}, isProbe: b.isProbe}).run(b.ctx)
 	<-next.done

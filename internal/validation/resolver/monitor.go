@@ -157,8 +157,7 @@ func (h health) classify(result probeResult) State {
 func (m *monitor) runProbe(nameCount int, timeout time.Duration) (result probeResult) {
 	lookups := []*Lookup{newLookup(newRootQuestion()), newLookup(newLocalQuestion())}
 	for range nameCount {
-		// systemd-resolved does not forward a query for the addresses of a name that has one label.
-		lookups = append(lookups, newLookup(Question{Name: "probe.mtca-probe-" + rand.Text(), Type: TypeA}))
+		lookups = append(lookups, newLookup(newRandomQuestion()))
 	}
 	m.runLookups(lookups, timeout)
 	m.recordRootResult(lookups[0])
@@ -195,6 +194,12 @@ func (m *monitor) getHealth() health {
 }
 
 func (m *monitor) getState() State { return m.getHealth().state }
+
+// newRandomQuestion returns a question that needs a recursion to the root name servers. Its name has two labels, because
+// systemd-resolved does not forward a query for the addresses of a name that has one.
+func newRandomQuestion() Question {
+	return Question{Name: "probe.mtca-probe-" + rand.Text(), Type: TypeA}
+}
 
 // newLocalQuestion returns a question that a resolver answers or refuses without a recursion (RFC 6761, Section 6.3).
 func newLocalQuestion() Question { return Question{Name: "localhost", Type: TypeA} }
