@@ -51,7 +51,8 @@ func (s ancestorSolver) Payload(context.Context, acmezacme.Challenge) (any, erro
 
 func TestDNSPersist(t *testing.T) {
 	t.Parallel()
-	s := startACMEServer(t)
+	s := startACMEServer(t, testcluster.WithSettings(t, "[acme]\ncaa_identity = \"CA.Example.test\"\n")) // Records have it in lower case.
+	s.CAAIdentity = "ca.example.test"
 	requireCertificate := func(t *testing.T, chain []byte, names ...string) {
 		_, err := testcluster.VerifyPEM(s.NewVerifier(t), chain, names...)
 		testutil.RequireNoError(t, err)

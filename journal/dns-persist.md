@@ -22,3 +22,13 @@ The Baseline Requirements check it at validation. The draft also forbids issuanc
 | Store by how many seconds the lifetime is shortened | Chosen. It costs one byte per validation, and expiry, reuse and the sequencer's deadline all derive from the same start. |
 
 The challenge keeps a `token`, which the method does not need, so that a client that expects one in every challenge still parses the authorization.
+
+## Three mistakes
+
+An independent test (model-labelled) found the last one, and suspected the others from reading. A test confirmed each.
+
+| Mistake | Effect | Fix |
+|---|---|---|
+| The index of authorizations took the latest for the one that expires last. | One with a near `persistUntil` hid a valid one of 8 hours: it was not reused, and the account could not revoke with it. | A shortened one is linked behind those that outlast it. Leaving it out of the list would lose it when they are deactivated. |
+| A perspective reported only that its record was valid for the next 15 minutes. | A forged answer at the frontend alone could extend the authorization to 8 hours. | The earliest end in the quorum applies. |
+| The challenge had `caa_identity` in lower case, and the validator as configured. | With an upper-case letter, no record passed. | Both take it from one function. |

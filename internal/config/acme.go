@@ -26,6 +26,9 @@ type ACME struct {
 	EvidenceRetentionDays   int    `toml:"evidence_retention_days" comment:"How long shards keep the validation evidence of a certificate."`
 }
 
+// ListCAAIdentities returns CAAIdentity in lower case, as the records of dns-persist-01 must have it.
+func (a ACME) ListCAAIdentities() []string { return []string{strings.ToLower(a.CAAIdentity)} }
+
 // GetEvidenceRetention returns EvidenceRetentionDays as a duration.
 func (a ACME) GetEvidenceRetention() time.Duration {
 	return time.Duration(a.EvidenceRetentionDays) * 24 * time.Hour

@@ -15,16 +15,10 @@ import (
 // minPersistence is the time for which a record of dns-persist-01 must outlast its validation. It leaves the client 5 minutes to finalize.
 const minPersistence = shardapi.SigningReserve + 5*time.Minute
 
-// describeIssuerNames puts the names of the CA in lower case, as records must have them. It offers accountdigest only
-// where the Baseline Requirements do not apply.
+// describeIssuerNames offers accountdigest only where the Baseline Requirements do not apply.
 func (s *Settings) describeIssuerNames() {
-	names := make([]string, len(s.Meta.CAAIdentities))
-	for i, name := range s.Meta.CAAIdentities {
-		names[i] = strings.ToLower(name)
-	}
-	s.Meta.CAAIdentities = names
 	if !s.Policy.IsPublic() {
-		s.Meta.IssuerDomainNames = names
+		s.Meta.IssuerDomainNames = s.Meta.CAAIdentities
 	}
 }
 

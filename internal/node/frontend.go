@@ -135,7 +135,7 @@ func (n *node) newFrontendSettings(cluster *config.Cluster) (frontend.Settings, 
 		Limits:    cluster.RateLimits,
 		Meta: acme.DirectoryMeta{
 			TermsOfService: cluster.ACME.TermsOfService, Website: cluster.ACME.Website,
-			CAAIdentities: []string{cluster.ACME.CAAIdentity}, ExternalAccountRequired: cluster.ACME.ExternalAccountRequired,
+			CAAIdentities: cluster.ACME.ListCAAIdentities(), ExternalAccountRequired: cluster.ACME.ExternalAccountRequired,
 		},
 	}
 	for index := range cluster.Shards {

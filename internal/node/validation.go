@@ -17,7 +17,7 @@ func (n *node) newValidationConfig() validation.Config {
 		RequireDNSSEC:          !cluster.Development,
 		AllowIsolatedResolvers: !cluster.Policy.IsPublic(),
 		RequireIPv6:            cluster.RequiresIPv6(),
-		CAAIdentities:          []string{cluster.ACME.CAAIdentity},
+		CAAIdentities:          cluster.ACME.ListCAAIdentities(),
 		AllowedRanges:          cluster.Validation.AllowedRanges,
 		HTTPPort:               cluster.Validation.HTTP01Port,
 		TLSPort:                cluster.Validation.TLSPort,

@@ -123,8 +123,10 @@ func (c *check) requireQuorum() *acme.Problem {
 		return nil
 	}
 	retryPeriod := max(time.Until(c.deadline), min(minStepTimeout, c.config.RetryPeriod))
-	quorum, problem := c.corroborate(c.ctx, perspectives, time.Now().Add(retryPeriod))
-	c.evidence.recordQuorum(quorum, len(perspectives))
+	corroborating, problem := c.corroborate(c.ctx, perspectives, time.Now().Add(retryPeriod))
+	if problem == nil {
+		c.evidence.recordQuorum(corroborating, len(perspectives))
+	}
 	return problem
 }
 

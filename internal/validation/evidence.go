@@ -20,11 +20,20 @@ func newEvidence(method string) Evidence {
 	return Evidence{Version: evidenceVersion, Time: time.Now().Unix(), Method: method}
 }
 
-func (e *Evidence) recordQuorum(corroborating []Perspective, perspectiveCount int) {
+func (e *Evidence) recordQuorum(corroborating *quorum, perspectiveCount int) {
 	e.PerspectiveCount = perspectiveCount
-	for _, perspective := range corroborating {
+	e.PersistUntil = selectEarlierEnd(e.PersistUntil, corroborating.persistUntil)
+	for _, perspective := range corroborating.members {
 		e.Perspectives = append(e.Perspectives, perspective.Name)
 	}
+}
+
+// selectEarlierEnd returns the earlier of two Unix times, where 0 means no end.
+func selectEarlierEnd(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
 }
 
 func (e *Evidence) encode() []byte {

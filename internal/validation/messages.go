@@ -53,6 +53,7 @@ type CAARequest struct {
 type Verdict struct {
 	Corroborated bool
 	Problem      *acme.Problem
+	PersistUntil int64 // as in Evidence
 }
 
 // Evidence records a successful validation or CAA check.
@@ -70,7 +71,7 @@ type Evidence struct {
 	// Perspectives names the remote perspectives that formed the quorum, of PerspectiveCount asked.
 	Perspectives     []string `json:"perspectives,omitempty"`
 	PerspectiveCount int      `json:"perspective_count,omitzero"`
-	// PersistUntil is that parameter of the record of dns-persist-01, or 0.
+	// PersistUntil is the earliest such parameter among the records of dns-persist-01 that this node and the quorum found, or 0.
 	PersistUntil int64 `json:"persist_until,omitzero"`
 }
 

@@ -731,8 +731,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Corroborated)
 	if z.Problem == nil {
 		o = msgp.AppendNil(o)
@@ -743,6 +743,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.PersistUntil)
 	return
 }
 
@@ -782,6 +783,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PersistUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PersistUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -802,5 +811,6 @@ func (z *Verdict) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }

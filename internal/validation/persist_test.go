@@ -123,6 +123,30 @@ func TestPerspectivesMustSeeAPersistentRecordOfTheSameAccount(t *testing.T) {
 	checkProblem(t, problem, acme.IncorrectResponse, "remote network perspective")
 }
 
+func TestEarliestPersistUntilOfTheQuorumApplies(t *testing.T) {
+	early, late := time.Now().Add(time.Hour).Unix(), time.Now().Add(2*time.Hour).Unix()
+	startValidator := func(config Config, until int64) *fixture {
+		f, value := newFixture(t, config), "ca.test; accounturi="+testAccountURL
+		if until != 0 {
+			value += fmt.Sprint("; persistUntil=", until)
+		}
+		f.addRecords(fmt.Sprintf("_validation-persist.a.test TXT %q", value))
+		return f
+	}
+	for _, test := range []struct{ local, arin, ripe, expected int64 }{{0, 0, 0, 0}, {0, early, 0, early}, {late, late, early, early}, {early, 0, late, early}} {
+		var perspectives []Perspective
+		for registry, until := range map[string]int64{"ARIN": test.arin, "RIPE": test.ripe} {
+			mux := rpc.NewMux()
+			startValidator(Config{}, until).ServePerspective(mux)
+			perspectives = append(perspectives, Perspective{registry, registry, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}})
+		}
+		encoded, problem := startValidator(Config{Perspectives: perspectives}, test.local).validate(acme.ChallengeDNSPersist01, "a.test")
+		if checkProblem(t, problem, "", ""); mustDecodeEvidence(t, encoded).PersistUntil != test.expected {
+			t.Errorf("%+v: the evidence has the persistUntil %d", test, mustDecodeEvidence(t, encoded).PersistUntil)
+		}
+	}
+}
+
 func FuzzParsePersistentRecord(f *testing.F) {
 	f.Add("ca.test; accounturi=https://ca.test/account/1; policy=wildcard; persistUntil=1924992000")
 	f.Add("ca.test;accountdigest=sha-256/NpDnSwUthQK8zCgFdefYxAdAVPnygMLbs9US6oO-5ug; x=")

@@ -63,10 +63,17 @@ func (v *Validator) answerFrontend(reply func(*Verdict, error), slowSlots *semap
 		context.AfterFunc(ctx, func() { slowSlots.Release(1) })
 	})
 	defer timer.Stop()
-	_, problem := check(ctx)
+	encoded, problem := check(ctx)
 	switch {
+	case problem == nil:
+		evidence, err := DecodeEvidence(encoded)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		reply(&Verdict{Corroborated: true, PersistUntil: evidence.PersistUntil}, nil)
 	case !IsLocalFailure(problem):
-		reply(&Verdict{Corroborated: problem == nil, Problem: problem}, nil)
+		reply(&Verdict{Problem: problem}, nil)
 	case v.lifetime.Err() != nil: // The frontend repeats the call after a restart.
 		reply(nil, fmt.Errorf("%w: %s", rpc.ErrUnavailable, problem.Detail))
 	default:
@@ -95,9 +102,15 @@ func (c *check) callPerspective(perspective Perspective, retryPeriod time.Durati
 	}
 }
 
+// quorum is the perspectives that have corroborated a check, and their earliest Verdict.PersistUntil.
+type quorum struct {
+	members      []Perspective
+	persistUntil int64
+}
+
 // corroborate repeats the check at perspectives, and returns the quorum or a problem as soon as the outcome is certain. The subscriber
 // is at fault only if the refusals alone make a quorum impossible. Failed attempts and failed calls are repeated until retryDeadline.
-func (c *check) corroborate(ctx context.Context, perspectives []Perspective, retryDeadline time.Time) ([]Perspective, *acme.Problem) {
+func (c *check) corroborate(ctx context.Context, perspectives []Perspective, retryDeadline time.Time) (*quorum, *acme.Problem) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan perspectiveResult, len(perspectives)) // Each perspective has at most one call in progress.
@@ -111,7 +124,7 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 	for index := range perspectives {
 		startCall(index)
 	}
-	var corroborating []Perspective
+	var corroborating quorum
 	notRefusing := slices.Clone(perspectives)
 	for pendingCount := len(perspectives); pendingCount > 0; {
 		var result perspectiveResult
@@ -132,8 +145,10 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 				time.AfterFunc(reconnectDelay, func() { startCall(result.index) })
 			}
 		case result.verdict.Corroborated:
-			if corroborating = append(corroborating, perspective); hasQuorum(corroborating, len(perspectives)) {
-				return corroborating, nil
+			corroborating.members = append(corroborating.members, perspective)
+			corroborating.persistUntil = selectEarlierEnd(corroborating.persistUntil, result.verdict.PersistUntil)
+			if hasQuorum(corroborating.members, len(perspectives)) {
+				return &corroborating, nil
 			}
 		case result.verdict.Problem != nil:
 			problem := result.verdict.Problem
@@ -146,7 +161,7 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 		}
 	}
 	return nil, newLocalFailure("%d of %d remote perspectives corroborated the result, which is no quorum; others are unavailable",
-		len(corroborating), len(perspectives))
+		len(corroborating.members), len(perspectives))
 }
 
 // hasQuorum applies the table of quorum requirements, and the rule that the corroborating

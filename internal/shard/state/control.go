@@ -12,7 +12,7 @@ import (
 
 // The kinds of records in the indexes.
 const (
-	kindControl        = 0 // the latest successful validation of an identifier by an account
+	kindControl        = 0 // the successful validation of an identifier by an account that expires last
 	kindAccountNameSet = 1 // the latest finalized order of an account for exactly some identifiers, unless it has IsPlacedByName
 	kindNameSet        = 2 // the latest finalized order of any account for exactly some identifiers
 )
@@ -29,6 +29,31 @@ func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.
 	}
 	hash := sha256.Sum256(input)
 	return hashindex.Hash(hash[:])
+}
+
+// linkControl adds the authorization id of stored, which has just succeeded, to the list that starts at first, and reports whether it
+// is the new start. One with a shortened lifetime goes behind those that outlast it, unless they are of another era or override.
+// The caller stores the record of id.
+func (s *State) linkControl(batch *writebuffer.Buffer, stored *storedOrder, id shardapi.AuthorizationID, first *shardapi.AuthorizationID) (isFirst bool, err error) {
+	record := &stored.validations[id.Index]
+	var longerID *shardapi.AuthorizationID
+	var longer *validationRecord
+	for record.Previous = first; record.Previous != nil && record.Validation.Shortening > 0; record.Previous = longer.Previous {
+		source, err := s.getAuthorization(batch, *record.Previous)
+		if err != nil {
+			return false, err
+		}
+		if source == nil || source.order.Era != stored.order.Era || source.order.OverrideID != stored.order.OverrideID ||
+			source.validations[record.Previous.Index].Validation.GetLifetimeStart() <= record.Validation.GetLifetimeStart() {
+			break
+		}
+		longerID, longer = record.Previous, &source.validations[record.Previous.Index]
+	}
+	if longer == nil {
+		return true, nil
+	}
+	longer.Previous = &id
+	return false, s.putRecord(batch, makeValidationKey(*longerID), longer)
 }
 
 // indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.

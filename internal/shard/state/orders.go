@@ -146,13 +146,16 @@ func (s *State) recordValidation(batch *writebuffer.Buffer, now time.Time, reque
 	if err != nil {
 		return err
 	}
-	if latest != nil && next.Stage == shardapi.ValidationSucceeded {
-		record.Previous = latest.ID
+	isFirst := next.Stage == shardapi.ValidationSucceeded
+	if isFirst && latest != nil {
+		if isFirst, err = s.linkControl(batch, stored, request.ID, latest.ID); err != nil {
+			return err
+		}
 	}
 	switch err := s.putRecord(batch, makeValidationKey(request.ID), record); {
 	case err != nil:
 		return err
-	case next.Stage == shardapi.ValidationSucceeded:
+	case isFirst:
 		return s.putIndexRecord(batch, now, s.indexes.Load().controls, hash, &indexRecord{Time: next.GetLifetimeStart(), ID: &request.ID})
 	case next.Stage == shardapi.ValidationDeactivated && latest != nil && latest.ID != nil && *latest.ID == request.ID:
 		return s.indexPrevious(batch, now, hash, record)

@@ -90,7 +90,7 @@ type validationRecord struct {
 	Validation  shardapi.Validation
 	Evidence    []byte
 	IsForbidden bool // by CAA records, so that no new order reuses it
-	// Previous is the authorization that this one displaced from the index when it succeeded.
+	// Previous is the authorization that this one displaced from the index, or that follows it in the list of linkControl.
 	Previous *shardapi.AuthorizationID
 }
 
