@@ -24,6 +24,8 @@ type adminCommand struct {
 	ListRules        listRulesCommand        `cmd:"" help:"List what set-limit and block have stored."`
 	SuspendAccount   suspendAccountCommand   `cmd:"" help:"Reject all requests of an account."`
 	ResumeAccount    resumeAccountCommand    `cmd:"" help:"End the suspension of an account."`
+	SetShares        setSharesCommand        `cmd:"" help:"Divide the names among the active CAs."`
+	ListShares       listSharesCommand       `cmd:"" help:"List the CAs with their states and shares."`
 	NextLog          nextLogCommand          `cmd:"" help:"Close the current log and continue with the next log number."`
 	Recover          recoverCommand          `cmd:"" help:"Let a shard or the sequencer continue after it and its WAL archive have lost data."`
 	CheckStorage     checkStorageCommand     `cmd:"" help:"Verify the data directory of a stopped node."`

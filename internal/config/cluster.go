@@ -31,16 +31,19 @@ type Cluster struct {
 	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
 	WALArchives  []WALArchive   `toml:"wal_archives,omitempty" comment:"Each Raft group keeps a complete copy of itself in one WAL archive: a node with an address, or a bucket. Without this key, mtca init adds a node."`
 	Perspectives []Perspective  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
+	FurtherCAs   []FurtherCA    `toml:"further_cas,omitempty" comment:"Further keys, each a CA with its own ID and log URL and, while active, its own sequencer and readers. See docs/keys.md."`
 	Mirrors      []Mirror       `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
 
 	Generations map[string]uint64 `toml:"generations,omitempty" comment:"Set by mtca init --update: how often each node was added, replaced or removed. Nodes refuse the certificate of an earlier generation."`
 }
 
-// CA holds the identity of the CA.
+// CA holds the identity of the first CA, and the settings that all CAs share.
 type CA struct {
 	ID                ID         `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
 	SignatureScheme   mtc.Scheme `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
 	KeyFile           string     `toml:"key_file,omitempty" comment:"The key that mtca init gives a new CA, such as a file of mtca-pkcs11. If empty, it generates one."`
+	State             CAState    `toml:"state,omitempty" comment:"Set to \"retired\" to withdraw this CA, once one of further_cas has taken over."`
+	PublicKey         PublicKey  `toml:"public_key,omitempty" comment:"Set by mtca init --update when this CA retires. Its key still identifies the data of the shared nodes."`
 	MirrorQuorum      int        `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
 	AccountShardCount int        `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
 }
@@ -53,7 +56,17 @@ type Log struct {
 }
 
 // ListNamedURLs returns every base URL that a certificate may name, the current one first.
-func (l *Log) ListNamedURLs() []string { return append([]string{l.URL}, l.FormerURLs...) }
+func (l Log) ListNamedURLs() []string { return append([]string{l.URL}, l.FormerURLs...) }
+
+func (l Log) check(problems *checker, table string) {
+	problems.requireURL(table+".url", l.URL, "http", "https")
+	for index, url := range l.FormerURLs {
+		problems.requireURL(fmt.Sprintf("%s.former_urls[%d]", table, index+1), url, "http", "https")
+	}
+	for index, url := range l.FallbackURLs {
+		problems.requireURL(fmt.Sprintf("%s.fallback_urls[%d]", table, index+1), url, "http", "https")
+	}
+}
 
 // Machine is the location of one node.
 type Machine struct {
@@ -134,15 +147,15 @@ func (c *Cluster) CountOrderShards() int {
 	return len(c.Shards)
 }
 
-// GetLogURL returns the tlog-tiles prefix of the current log.
+// GetLogURL returns the tlog-tiles prefix of the first CA's current log.
 func (c *Cluster) GetLogURL() string { return fmt.Sprintf("%s/%d", c.Log.URL, c.Sequencer.LogNumber) }
 
-// GetLogOrigin returns the checkpoint origin of the current log.
+// GetLogOrigin returns the checkpoint origin of the first CA's current log.
 func (c *Cluster) GetLogOrigin() string {
 	return mtc.LogOrigin(c.CA.ID.TrustAnchorID, c.Sequencer.LogNumber)
 }
 
-// GetMirrorLogURL returns the tlog-tiles prefix of the copy of the current log on mirror.
+// GetMirrorLogURL returns the tlog-tiles prefix of the copy of the first CA's current log on mirror.
 func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
 	return mirror.GetMonitoringURL() + "/" + mtc.OriginHash(c.GetLogOrigin())
 }
@@ -155,21 +168,10 @@ func (c *Cluster) check(problems *checker) {
 func (c *Cluster) checkValues(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
 	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
-	checkCosigner(problems, "ca", c.CA.ID, "")
-	checkKeyFile(problems, "ca", c.CA.KeyFile)
-	if err := mtc.CheckCAID(c.CA.ID.TrustAnchorID); err != nil {
-		problems.add("ca.id: %v", err)
-	}
+	c.checkCAs(problems)
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
 	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, c.CountOrderShards())
-	problems.requireURL("log.url", c.Log.URL, "http", "https")
-	for index, url := range c.Log.FormerURLs {
-		problems.requireURL(fmt.Sprintf("log.former_urls[%d]", index+1), url, "http", "https")
-	}
-	for index, url := range c.Log.FallbackURLs {
-		problems.requireURL(fmt.Sprintf("log.fallback_urls[%d]", index+1), url, "http", "https")
-	}
 	c.ACME.check(problems)
 	if err := c.RateLimits.Check(); err != nil {
 		problems.add("%v", err)
@@ -186,8 +188,8 @@ func (c *Cluster) checkValues(problems *checker) {
 	c.checkMirrors(problems)
 }
 
-func checkKeyFile(problems *checker, table, path string) {
-	problems.require(path == "" || filepath.IsAbs(path), table+".key_file", path, "an absolute path")
+func checkKeyFile(problems *checker, key, path string) {
+	problems.require(path == "" || filepath.IsAbs(path), key, path, "an absolute path")
 }
 
 func (c *Cluster) checkMirrors(problems *checker) {
@@ -197,11 +199,13 @@ func (c *Cluster) checkMirrors(problems *checker) {
 	for index, mirror := range c.Mirrors {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
-		checkKeyFile(problems, key, mirror.KeyFile)
+		checkKeyFile(problems, key+".key_file", mirror.KeyFile)
 		problems.require(mirror.KeyFile == "" || mirror.PublicListen != "", key+".key_file", mirror.KeyFile, "none for another operator's mirror")
 		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that no other mirror has")
-		problems.require(!mirror.ID.IsInArc(c.CA.ID.TrustAnchorID),
-			key+".id", mirror.ID, "an ID outside the arc of ca.id, which is reserved for logs and landmarks") // draft, Section 5.1
+		for _, ca := range c.ListCAs() {
+			problems.require(!mirror.ID.IsInArc(ca.ID.TrustAnchorID), key+".id", mirror.ID,
+				"an ID outside the arc of "+ca.formatKey("ca.", "id")+", which is reserved for logs and landmarks") // draft, Section 5.1
+		}
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
 		if mirror.MonitoringURL != "" {
 			problems.requireURL(key+".monitoring_url", mirror.MonitoringURL, "http", "https")

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// raftGroup is the sequencer or a shard.
+// raftGroup is a sequencer or a shard.
 type raftGroup struct {
 	name       string
 	key        string // its table in the cluster file
@@ -15,7 +15,11 @@ type raftGroup struct {
 }
 
 func (c *Cluster) listRaftGroups() []raftGroup {
-	groups := []raftGroup{{"sequencer", "sequencer", c.Sequencer.Replicas, cmp.Or(c.Sequencer.VoterCount, len(c.Sequencer.Replicas))}}
+	var groups []raftGroup
+	for _, ca := range c.ListActiveCAs() {
+		replicas := ca.Sequencer.Replicas
+		groups = append(groups, raftGroup{ca.FormatName("sequencer"), ca.formatKey("", "sequencer"), replicas, cmp.Or(ca.Sequencer.VoterCount, len(replicas))})
+	}
 	for index, shard := range c.Shards {
 		groups = append(groups, raftGroup{
 			fmt.Sprint("shard-", index+1), fmt.Sprintf("shards[%d]", index+1), shard.Replicas, cmp.Or(shard.VoterCount, len(shard.Replicas)),

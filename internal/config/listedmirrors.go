@@ -20,7 +20,7 @@ type ListedMirrors struct {
 // ClassifyListedMirrors compares n.CosignerList, which must not be nil, with the mirrors of the cluster file.
 func (n *Node) ClassifyListedMirrors(trust *verify.Trust, now time.Time) (listed ListedMirrors) {
 	affiliated := n.Cosigners.AffiliatedOperators
-	if issuer := n.CosignerList.FindIssuer(n.Cluster.CA.ID.TrustAnchorID); issuer != nil {
+	if issuer := n.CosignerList.FindIssuer(n.GetCA().ID.TrustAnchorID); issuer != nil {
 		affiliated = append(slices.Clip(affiliated), issuer.Operator)
 	}
 	for _, mirror := range n.CosignerList.Mirrors {

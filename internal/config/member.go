@@ -30,14 +30,18 @@ func (r Role) HasPublicListener() bool {
 	return r == RoleFrontend || r == RoleReader || r == RoleMirror
 }
 
+// BelongsToCA reports whether each active CA has its own nodes of the role.
+func (r Role) BelongsToCA() bool { return r == RoleSequencer || r == RoleReader }
+
 // Member is one node of a cluster. Everything but Machine follows from its position in the cluster file.
 type Member struct {
 	Machine
-	Name       string // "frontend-1", "shard-2-3", "sequencer-1", ...
+	Name       string // "frontend-1", "shard-2-3", "sequencer-1", "ca-2-reader-1", ...
 	Role       Role
 	Group      string // the Raft group, "shard-2" or "sequencer"; empty for other roles
 	Number     int    // position in its list or Raft group, from 1; the Raft ID of a replica
 	ShardIndex int    // position of a shard's group, from 0
+	CAIndex    int    // of a sequencer replica or reader
 
 	key string // location in the cluster file, for errors
 }
@@ -66,16 +70,20 @@ func (c *Cluster) ListShardReplicas(shardIndex int) []Member {
 	return members
 }
 
-// ListRole returns the nodes of role, in the order of the cluster file. It omits other operators' mirrors.
+// ListRole returns the nodes of role, of all CAs, in the order of the cluster file. It omits other operators' mirrors.
 func (c *Cluster) ListRole(role Role) []Member {
 	var members []Member
 	switch role {
 	case RoleFrontend:
 		return listMembers(role, "frontend", "", "frontends", c.Frontends)
 	case RoleSequencer:
-		return listMembers(role, "sequencer", "sequencer", "sequencer.replicas", c.Sequencer.Replicas)
+		for _, ca := range c.ListCAs() {
+			members = append(members, ca.ListReplicas()...)
+		}
 	case RoleReader:
-		return listMembers(role, "reader", "", "readers", c.Readers)
+		for _, ca := range c.ListCAs() {
+			members = append(members, ca.ListReaders()...)
+		}
 	case RolePerspective:
 		var machines []Machine
 		for _, perspective := range c.Perspectives {
@@ -118,7 +126,6 @@ func (c *Cluster) FindMember(name string) (Member, bool) {
 func (c *Cluster) checkMembers(problems *checker) {
 	requireRange(problems, "number of frontends", len(c.Frontends), 1, maxListLength)
 	requireRange(problems, "number of shards", len(c.Shards), 1, maxListLength)
-	requireRange(problems, "number of readers", len(c.Readers), 1, maxListLength)
 	for _, group := range c.listRaftGroups() {
 		group.check(problems)
 	}

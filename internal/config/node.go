@@ -96,6 +96,7 @@ func LoadNode(path string) (*Node, error) {
 	node.Member, _ = node.Cluster.FindMember(node.Name)
 	problems.require(node.Member.Role == node.Role, "name", node.Name, fmt.Sprintf("a %s of the cluster file", node.Role))
 	problems.require(node.Cluster.CA.AccountShardCount > 0, "ca.account_shard_count", 0, "the value that mtca init wrote")
+	problems.require(node.Cluster.CA.State != CARetired || node.Cluster.CA.PublicKey != "", "ca.public_key", "", "the value that mtca init --update wrote")
 	_, hasArchive := node.Cluster.FindWALArchive(node.Member.Group)
 	problems.require(!hasArchive || node.Files.WALArchiveKey != "", "files.wal_archive_key", "",
 		"the value that mtca init --update wrote, because the group has a WAL archive")

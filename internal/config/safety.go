@@ -72,6 +72,10 @@ func (c *Cluster) checkFailureDomains(problems *checker) {
 // checkPublicRules applies the Baseline Requirements 2.3.2, the Chrome Quantum-resistant Root Program Policy and the promised quorum.
 func (c *Cluster) checkPublicRules(problems *checker) {
 	const baseline, chrome = "Baseline Requirements, Section ", "Chrome Quantum-resistant Root Program Policy, Section "
+	for _, ca := range c.ListCAs() {
+		problems.require(!strings.HasPrefix(ca.Log.URL, "https:"), ca.formatKey("", "log.url"), ca.Log.URL,
+			"an http URL, because certificates name their CRL by it, for a CA that issues for public names ("+baseline+"7.1.2.11.2)")
+	}
 	v := &c.Validation
 	for _, rule := range []struct {
 		valid            bool
@@ -87,7 +91,6 @@ func (c *Cluster) checkPublicRules(problems *checker) {
 			len(c.Perspectives) >= minPublicPerspectiveCount, "number of perspectives", len(c.Perspectives),
 			fmt.Sprint("at least ", minPublicPerspectiveCount), baseline + "3.2.2.9",
 		},
-		{!strings.HasPrefix(c.Log.URL, "https:"), "log.url", c.Log.URL, "an http URL, because certificates name their CRL by it,", baseline + "7.1.2.11.2"},
 		{
 			c.ACME.EvidenceRetentionDays >= defaultEvidenceRetentionDays, "acme.evidence_retention_days", c.ACME.EvidenceRetentionDays,
 			fmt.Sprintf("at least %d, two years after expiry,", defaultEvidenceRetentionDays), baseline + "5.4.3",

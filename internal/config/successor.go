@@ -17,7 +17,7 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged("development", c.Development, previous.Development)
 	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
-	checkKeyFileIsUnchanged(&problems, "ca", c.CA.KeyFile, previous.CA.KeyFile)
+	c.checkCAChanges(&problems, previous)
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
 	requireUnchanged("sequencer.initial_log.root", c.Sequencer.InitialLog.Root, previous.Sequencer.InitialLog.Root)
 	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
@@ -28,7 +28,6 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 		c.checkReplicaAddresses(&problems, previous)
 	}
 	c.checkGenerations(&problems, previous)
-	c.Log.checkNamedURLs(&problems, previous.Log.ListNamedURLs(), "earlier certificates name")
 	return problems.getError()
 }
 
@@ -49,17 +48,9 @@ func (c *Cluster) checkReplicaAddresses(problems *checker, previous *Cluster) {
 	}
 }
 
-// checkNamedURLs checks that the log keeps urls. A CRL covers only the certificates that name one of its URLs.
-func (l *Log) checkNamedURLs(problems *checker, urls []string, reason string) {
-	for _, url := range urls {
-		problems.require(slices.Contains(l.ListNamedURLs(), url), "log.url", l.URL,
-			fmt.Sprintf(`%q there or in log.former_urls, because %s it; see "Move the log to another URL" in docs/runbook.md`, url, reason))
-	}
-}
-
 // checkKeyFileIsUnchanged rejects a key_file that would have no effect, because the key exists.
-func checkKeyFileIsUnchanged(problems *checker, table, path, previousPath string) {
-	problems.require(path == "" || path == previousPath, table+".key_file", path, "no new value, because only a new key is read from there; see docs/keys.md")
+func checkKeyFileIsUnchanged(problems *checker, key, path, previousPath string) {
+	problems.require(path == "" || path == previousPath, key, path, "no new value, because only a new key is read from there; see docs/keys.md")
 }
 
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
@@ -70,7 +61,7 @@ func (c *Cluster) checkMirrorIdentities(problems *checker, previous *Cluster) {
 		if before, found := previous.FindMirror(mirror.ID); found && mirror.PublicKey != before.PublicKey {
 			problems.add("%s.public_key: mirror %v had another key; a new key needs a new ID", key, mirror.ID)
 		} else if found {
-			checkKeyFileIsUnchanged(problems, key, mirror.KeyFile, before.KeyFile)
+			checkKeyFileIsUnchanged(problems, key+".key_file", mirror.KeyFile, before.KeyFile)
 		}
 		if index < len(previous.Mirrors) && mirror.PublicListen != "" && previous.Mirrors[index].PublicListen != "" {
 			problems.require(mirror.ID == previous.Mirrors[index].ID, key+".id", mirror.ID,
@@ -86,9 +77,12 @@ func (c *Cluster) CheckTrust(trust *verify.Trust) error {
 		return err
 	}
 	var problems checker
-	problems.require(c.CA.ID.TrustAnchorID == policy.CA().ID, "ca.id", c.CA.ID, policy.CA().ID.String()+", as in the CA certificate")
-	if !c.Development { // The URL of mtca dev follows --base-port.
-		c.Log.checkNamedURLs(&problems, policy.CA().PrefixURLs, "the CA certificate names")
+	for _, ca := range c.ListActiveCAs() {
+		if trusted := policy.FindCA(ca.ID.TrustAnchorID); trusted == nil {
+			problems.require(false, ca.formatKey("ca.", "id"), ca.ID, policy.CA().ID.String()+", as in the CA certificate, or another CA of the trust file")
+		} else if !c.Development { // The URL of mtca dev follows --base-port.
+			ca.checkNamedURLs(&problems, trusted.CA().PrefixURLs, "the CA certificate names")
+		}
 	}
 	problems.require(c.CA.MirrorQuorum >= trust.Quorum, "ca.mirror_quorum", c.CA.MirrorQuorum,
 		fmt.Sprintf("at least %d, which relying parties require", trust.Quorum))

@@ -131,8 +131,9 @@ func DescribeCluster(cluster *config.Cluster, directory, program string) (*Endpo
 			endpoints.FrontendAddresses = append(endpoints.FrontendAddresses, settings.Listen.Public)
 			endpoints.StatusPageURL = cmp.Or(endpoints.StatusPageURL, settings.GetStatusBaseURL()+"/")
 		case config.RoleReader:
-			endpoints.ReaderLogURLs = append(endpoints.ReaderLogURLs,
-				fmt.Sprintf("http://%s/%d", settings.Listen.Public, cluster.Sequencer.LogNumber))
+			if member.CAIndex == 0 {
+				endpoints.ReaderLogURLs = append(endpoints.ReaderLogURLs, fmt.Sprintf("http://%s/%d", settings.Listen.Public, cluster.Sequencer.LogNumber))
+			}
 		case config.RoleMirror:
 			mirror := cluster.Mirrors[member.Number-1]
 			endpoints.Mirrors = append(endpoints.Mirrors, Mirror{mirror.ID.TrustAnchorID, member.Name, mirror.PublicKey, cluster.GetMirrorLogURL(mirror)})

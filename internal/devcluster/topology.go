@@ -131,6 +131,7 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	cluster.Validation.AllowedRanges = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
 	cluster.RateLimits = quota.NewLoadTestLimits()
 	cluster.Policy.AllowedSuffixes = []string{"test"}
+	cluster.CA.State, cluster.FurtherCAs = previous.CA.State, previous.FurtherCAs
 	cluster.Sequencer.LogNumber = previous.Sequencer.LogNumber
 	cluster.Sequencer.LandmarkInterval.Duration = o.LandmarkInterval
 	if cluster.Sequencer.InitialLog = previous.Sequencer.InitialLog; o.InitialLogDirectory != "" {

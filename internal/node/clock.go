@@ -79,7 +79,7 @@ func selectValidationTime(now time.Time, own *x509.Certificate) time.Time {
 	return now
 }
 
-// listClockPeers returns at most 11 nodes, however large the cluster is: the sequencers, without which nothing is
+// listClockPeers returns at most 6 nodes and 5 for each active CA, however large the cluster is: the sequencers, without which nothing is
 // issued, the node's own group, and one node of each other role.
 func (n *node) listClockPeers() (peers []clock.Peer) {
 	cluster := n.currentConfig.Load().Cluster

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -24,9 +25,20 @@ func (n *node) applyExpiryStatus(status *nodeapi.RoleStatus) {
 	if !isFrontend {
 		return
 	}
-	if expiry := n.keys.policy.CA().NotAfter; now.After(expiry) {
-		status.Outage = "the CA certificate expired at " + expiry.Format(time.RFC3339)
-	} else if expiry.Sub(now) < caExpiryNotice {
-		status.Warnings = append(status.Warnings, "no certificate verifies after the CA certificate expires at "+expiry.Format(time.RFC3339))
+	var expiries []time.Time
+	for _, ca := range n.currentConfig.Load().Cluster.ListActiveCAs() {
+		if trusted := n.currentKeys.Load().policy.FindCA(ca.ID.TrustAnchorID); trusted != nil { // A reload stores the two in turn.
+			expiries = append(expiries, trusted.CA().NotAfter)
+		}
+	}
+	for _, expiry := range expiries {
+		switch text := "the CA certificate expired at " + expiry.Format(time.RFC3339); {
+		case !slices.ContainsFunc(expiries, now.Before):
+			status.Outage = text
+		case now.After(expiry):
+			status.Fault = text
+		case expiry.Sub(now) < caExpiryNotice:
+			status.Warnings = append(status.Warnings, "no certificate verifies after the CA certificate expires at "+expiry.Format(time.RFC3339))
+		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 const bufferedBytesPerCPU, maxBufferedBytes = 64 << 20, 256 << 20
 
 func (n *node) startFrontend() (*role, error) {
-	settings, err := n.newFrontendSettings(n.config.Cluster)
+	settings, err := n.newFrontendSettings(n.config.Cluster, n.keys)
 	if err != nil {
 		return nil, err
 	}
@@ -36,6 +36,7 @@ func (n *node) startFrontend() (*role, error) {
 	server, err := frontend.New(frontend.Config{
 		Number:      uint16(n.config.Member.Number - 1),
 		BaseURL:     n.config.Cluster.ACME.URL,
+		CheckCA:     n.checkCAIsPrepared,
 		Validator:   validator,
 		Clock:       n.loop,
 		MaxJobCount: jobCount,
@@ -75,6 +76,9 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			}
 			status := dependencies.getStatus()
 			status.Warnings = slices.Concat(status.Warnings, warnings)
+			if err := server.CheckShares(); err != nil {
+				status.Fault = err.Error()
+			}
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "refusing signed requests other than downloads: " + err.Error()
 				if dependencies.lacksReadersAlone.Load() {
@@ -90,8 +94,8 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 				n.logger.Warn("requests were still in progress at shutdown", "error", err)
 			}
 		},
-		reload: func(reloaded *config.Node) error {
-			settings, err := n.newFrontendSettings(reloaded.Cluster)
+		reload: func(reloaded *config.Node, reloadedKeys *keys) error {
+			settings, err := n.newFrontendSettings(reloaded.Cluster, reloadedKeys)
 			if err == nil {
 				err = server.Reload(settings)
 			}
@@ -118,21 +122,13 @@ func divideFileDescriptors(maxJobCount int) (connectionCount, jobCount int) {
 	return fileCount - fileCount/reservedDivisor - jobCount, jobCount
 }
 
-func (n *node) newFrontendSettings(cluster *config.Cluster) (frontend.Settings, error) {
-	// Each frontend prefers another reader.
-	readers := cluster.ListRole(config.RoleReader)
-	first := (n.config.Member.Number - 1) % len(readers)
-	readers = slices.Concat(readers[first:], readers[:first])
+func (n *node) newFrontendSettings(cluster *config.Cluster, nodeKeys *keys) (frontend.Settings, error) {
 	settings := frontend.Settings{
 		AccountShardCount: cluster.CA.AccountShardCount,
 		OrderShardCount:   cluster.CountOrderShards(),
-		CAs: []frontend.CA{{
-			ID: cluster.CA.ID.TrustAnchorID, Verifier: n.keys.policy.CAVerifier(), Certificate: []byte(n.keys.trust.CACertificate), Expiry: n.keys.policy.CA().NotAfter,
-			CertificateURL: cluster.Log.URL + "/ca.der", CRLURL: newCRLLocator(cluster.Log.URL),
-			Sequencer: n.newGroupCaller(cluster.ListRole(config.RoleSequencer)), Readers: n.newGroupCaller(readers), ReaderMembers: n.getCallers(readers),
-		}},
-		Frontends: n.getCallers(cluster.ListRole(config.RoleFrontend)),
-		Limits:    cluster.RateLimits,
+		CAs:               n.listFrontendCAs(cluster, nodeKeys.policy),
+		Frontends:         n.getCallers(cluster.ListRole(config.RoleFrontend)),
+		Limits:            cluster.RateLimits,
 		Meta: acme.DirectoryMeta{
 			TermsOfService: cluster.ACME.TermsOfService, Website: cluster.ACME.Website,
 			CAAIdentities: cluster.ACME.ListCAAIdentities(), ExternalAccountRequired: cluster.ACME.ExternalAccountRequired,

@@ -25,11 +25,13 @@ type keys struct {
 	signingKey        crypto.Signer // of signer
 	publicCertificate *tls.Certificate
 	// trust is what relying parties have; policy is its parsed form, with the CA certificate.
-	trust       *verify.Trust
-	policy      *verify.Policy
+	trust  *verify.Trust
+	policy *verify.Policy
+	// ownCA is the part of policy for config.Node.GetCA. It is nil once that CA is retired.
+	ownCA       *verify.Policy
 	mirroredCAs []config.AcceptedCA
 
-	// identity is the public key of the CA, or of a mirror.
+	// identity is the public key of config.Node.GetCA, or of a mirror.
 	identity            config.PublicKey
 	internalCertificate *tls.Certificate
 	internalRoots       *x509.CertPool
@@ -84,7 +86,13 @@ func (k *keys) loadTrust(settings *config.Node) (err error) {
 	if k.policy, err = verify.NewPolicy(k.trust); err != nil {
 		return err
 	}
-	k.identity, err = config.NewPublicKey(k.policy.CA().PublicKey)
+	ca := settings.GetCA()
+	if ca.State == config.CARetired {
+		k.identity = settings.Cluster.CA.PublicKey
+		return nil
+	}
+	k.ownCA = k.policy.FindCA(ca.ID.TrustAnchorID)
+	k.identity, err = config.NewPublicKey(k.ownCA.CA().PublicKey)
 	return err
 }
 
@@ -103,7 +111,7 @@ func (k *keys) loadSigner(settings *config.Node) error {
 	if settings.Mirror != nil {
 		id, source = settings.Mirror.ID, "mirror.public_key"
 	} else {
-		id, source = settings.Cluster.CA.ID, "the CA certificate in "+settings.Files.Trust
+		id, source = settings.GetCA().ID, "the CA certificate in "+settings.Files.Trust
 	}
 	if k.identity != "" && publicKey != k.identity {
 		return fmt.Errorf("%s is not the key of cosigner %s: it does not match %s", path, id, source)
@@ -142,7 +150,7 @@ func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
 
 // getCACertificate returns the CA certificate in DER.
 func (k *keys) getCACertificate() ([]byte, error) {
-	certificates, err := inputfile.DecodeBlocks([]byte(k.trust.CACertificate), mtc.PEMTypeCertificate)
+	certificates, err := inputfile.DecodeBlocks([]byte(k.ownCA.CACertificate()), mtc.PEMTypeCertificate)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (n *node) startMirror() (*role, error) {
 			}
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
 		},
-		reload: func(settings *config.Node) error {
+		reload: func(settings *config.Node, _ *keys) error {
 			reloaded, err := settings.LoadAcceptedCAs()
 			if err == nil {
 				err = server.SetLogs(n.listMirroredLogs(reloaded))

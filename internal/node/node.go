@@ -59,7 +59,7 @@ type node struct {
 	internalServer   *rpc.Server
 	shutDownPublic   func(context.Context) error // set by servePublic and serveReadOnly
 	peers            peerSet
-	sequencerCaller  *rpc.GroupCaller // set by getSequencerCaller while the role starts
+	sequencers       atomic.Pointer[sequencerCallers] // set by getSequencerCallers
 	membership       membership
 	failures         chan error
 	stopMaintenance  func() // set by startMaintenance
@@ -135,7 +135,7 @@ func newNode(configPath string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.configuration.Store(&nodeapi.Configuration{Digests: digests})
+	n.configuration.Store(describeConfiguration(settings.Cluster, digests, nil))
 	n.currentConfig.Store(settings)
 	n.currentKeys.Store(nodeKeys)
 	n.logLevel.Set(settings.LogLevel)

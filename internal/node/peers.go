@@ -95,14 +95,6 @@ func (n *node) newGroupCaller(members []config.Member) *rpc.GroupCaller {
 	return rpc.NewGroupCaller(n.loop, n.getCallers(members))
 }
 
-// getSequencerCaller returns the node's one caller for the sequencer's leader, which follows reloads.
-func (n *node) getSequencerCaller() *rpc.GroupCaller {
-	if n.sequencerCaller == nil {
-		n.sequencerCaller = n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer))
-	}
-	return n.sequencerCaller
-}
-
 // getRaftPeers returns the other replicas of this node's Raft group in cluster, by Raft ID.
 func (n *node) getRaftPeers(cluster *config.Cluster, forAppends bool) map[uint64]rpc.Caller {
 	peers := make(map[uint64]rpc.Caller)

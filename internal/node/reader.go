@@ -6,11 +6,9 @@ import (
 	"net/http"
 
 	"heliotrope.example/mtca/internal/clock"
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 )
 
@@ -21,7 +19,7 @@ func (n *node) startReader() (*role, error) {
 	}
 	server, err := reader.Start(reader.Config{
 		Loop: n.loop, Mux: n.mux, Sequencer: n.getSequencerCaller(),
-		ListReaders: func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
+		ListReaders: n.listOwnReaders,
 		Tiles:       n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
@@ -34,7 +32,7 @@ func (n *node) startReader() (*role, error) {
 		}
 		return logs
 	})
-	prefixURLs := n.config.Cluster.Log.ListNamedURLs()
+	prefixURLs := n.config.GetCA().Log.ListNamedURLs()
 	n.serveReadOnly(func(request publichttp.Request) publichttp.Response {
 		request.Path = publichttp.TrimBasePath(request.Path, prefixURLs...)
 		if request.Path == "/" { // Mirrors compare their clocks with the Date of this response.

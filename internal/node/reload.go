@@ -19,7 +19,7 @@ func (n *node) isReloadable(key string) bool {
 		return n.config.Role != config.RolePerspective
 	case "log_level", "storage.safe_to_prune_before", "mirror", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations",
+		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations", "ca.state", "ca.public_key",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
 		return true
 	}
@@ -79,7 +79,8 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 		return nil, err
 	}
 	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, func(key string) bool {
-		return n.isReloadable(key) || key == "wal_archives" && n.hasSameWALArchive(settings.Cluster)
+		return n.isReloadable(key) || key == "wal_archives" && n.hasSameWALArchive(settings.Cluster) ||
+			key == "further_cas" && n.effectiveConfig.Cluster.HasSameFurtherLogs(settings.Cluster)
 	})
 	if err != nil {
 		return nil, err
@@ -92,7 +93,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 		return nil, err
 	}
 	if started := n.role.Load(); started.reload != nil {
-		if err := started.reload(effective); err != nil {
+		if err := started.reload(effective, nodeKeys); err != nil {
 			return nil, err
 		}
 	}
@@ -108,7 +109,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 		n.closeUnauthorized()
 	}
 	reply := &nodeapi.ReloadReply{RestartKeys: restartKeys}
-	n.configuration.Store(&nodeapi.Configuration{Digests: digests, RestartKeys: restartKeys})
+	n.configuration.Store(describeConfiguration(effective.Cluster, digests, restartKeys))
 	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)
 	return reply, nil
 }

@@ -18,7 +18,7 @@ func TestReloadAppliesNoKeyThatAwaitsARestart(t *testing.T) {
 	testutil.Must(provision.Create(cluster, directory))
 	n := testutil.Must(newNode(filepath.Join(directory, "reader-1", provision.NodeFile)))
 	var applied *config.Cluster
-	n.role.Store(&role{reload: func(settings *config.Node) error {
+	n.role.Store(&role{reload: func(settings *config.Node, _ *keys) error {
 		applied = settings.Cluster
 		return nil
 	}})

@@ -29,6 +29,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 	}
 	if n.config.Role == config.RoleShard {
 		built.GetBatchDelay = n.internalServer.GetBatchDelay
+		built.CountDependencies = func() int { return len(n.currentConfig.Load().Cluster.ListActiveCAs()) }
 		built.DependencyName = "the sequencer"
 		built.ListDependency = func() []rpc.Caller {
 			return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleSequencer))
@@ -46,13 +47,10 @@ func (n *node) tunePebble(options *pebble.Options) {
 	}
 }
 
-// probeReplicas shows all replicas of roles that this node reaches them.
-func (n *node) probeReplicas(roles ...config.Role) {
-	prober := &raftgroup.Prober{Loop: n.loop, Client: n.config.Name, IsAligned: true, ListReplicas: func() (replicas []rpc.Caller) {
-		for _, role := range roles {
-			replicas = append(replicas, n.getCallers(n.currentConfig.Load().Cluster.ListRole(role))...)
-		}
-		return replicas
+// probeReplicas shows the replicas that listReplicas selects that this node reaches them.
+func (n *node) probeReplicas(listReplicas func(*config.Node) []config.Member) {
+	prober := &raftgroup.Prober{Loop: n.loop, Client: n.config.Name, IsAligned: true, ListReplicas: func() []rpc.Caller {
+		return n.getCallers(listReplicas(n.currentConfig.Load()))
 	}}
 	prober.Start()
 }

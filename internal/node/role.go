@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -25,7 +26,7 @@ type role struct {
 	// close releases the role's resources. No more calls of peers arrive.
 	close func() error
 	// reload applies the keys for which isReloadable is true. Clients from getCaller follow changed addresses by themselves.
-	reload func(*config.Node) error
+	reload func(*config.Node, *keys) error
 	// reportClock receives the result of CheckClock when it changes. It alone is called on the event loop.
 	reportClock func(error)
 	// suspend stops issuance until the next reload.
@@ -46,10 +47,12 @@ func (n *node) startRole() (started *role, err error) {
 	case config.RoleSequencer:
 		return n.startSequencer()
 	case config.RoleReader:
-		n.probeReplicas(config.RoleSequencer)
+		n.probeReplicas(func(settings *config.Node) []config.Member { return settings.GetCA().ListReplicas() })
 		return n.startReader()
 	case config.RoleFrontend:
-		n.probeReplicas(config.RoleShard, config.RoleSequencer)
+		n.probeReplicas(func(settings *config.Node) []config.Member {
+			return slices.Concat(settings.Cluster.ListRole(config.RoleShard), settings.Cluster.ListRole(config.RoleSequencer))
+		})
 		return n.startFrontend()
 	case config.RoleWALArchive:
 		return n.startWALArchive(), nil

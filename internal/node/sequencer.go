@@ -20,6 +20,7 @@ func (n *node) startSequencer() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.getSequencerCallers()
 	var listed listedMirrors
 	listed.load(n.config, n.keys.trust)
 	sequencerConfig.GetMirrorList = listed.list.Load
@@ -61,7 +62,7 @@ func (n *node) startSequencer() (*role, error) {
 			Warnings: append(warnings, *listed.warnings.Load()...),
 		}
 	}, replica.Close)
-	started.reload = func(settings *config.Node) error {
+	started.reload = func(settings *config.Node, _ *keys) error {
 		listed.load(settings, n.keys.trust)
 		return nil
 	}
@@ -69,15 +70,16 @@ func (n *node) startSequencer() (*role, error) {
 }
 
 func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
-	cluster := n.config.Cluster
+	cluster, ca := n.config.Cluster, n.config.GetCA()
 	built = sequencer.Config{
 		Raft:  n.newRaftConfig(),
-		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, Key: n.keys.signingKey, PrefixURL: cluster.Log.URL, FormerPrefixURLs: cluster.Log.FormerURLs,
+		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, Key: n.keys.signingKey, PrefixURL: ca.Log.URL, FormerPrefixURLs: ca.Log.FormerURLs,
 		MirrorQuorum: cluster.CA.MirrorQuorum, LandmarkInterval: cluster.Sequencer.LandmarkInterval.Duration,
-		LogNumber:         cluster.Sequencer.LogNumber,
-		InitialLog:        sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root, Directory: cluster.Sequencer.InitialLog.Directory},
-		ListReaders:       func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
-		EvidenceRetention: cluster.ACME.GetEvidenceRetention(),
+		LogNumber:           ca.Sequencer.LogNumber,
+		InitialLog:          sequencer.InitialLog{Size: ca.InitialLog.Size, Root: ca.InitialLog.Root, Directory: ca.InitialLog.Directory},
+		ListReaders:         n.listOwnReaders,
+		ListOtherSequencers: func() []rpc.Caller { return n.getSequencerCallers().others },
+		EvidenceRetention:   cluster.ACME.GetEvidenceRetention(),
 	}
 	for index, mirror := range cluster.Mirrors {
 		verifier, err := mirror.PublicKey.NewVerifier(mirror.ID)

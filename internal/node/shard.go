@@ -1,6 +1,7 @@
 package node
 
 import (
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/shard"
 )
@@ -12,7 +13,7 @@ func (n *node) startShard() (*role, error) {
 		started, err = shard.Start(shard.Config{
 			Raft:              n.newRaftConfig(),
 			Number:            uint16(n.config.Member.ShardIndex),
-			Sequencers:        []shard.Sequencer{{Caller: n.getSequencerCaller()}},
+			Sequencers:        n.listShardSequencers(n.config.Cluster),
 			IssuanceRetention: n.config.Cluster.ACME.GetEvidenceRetention(),
 		})
 	})
@@ -21,11 +22,24 @@ func (n *node) startShard() (*role, error) {
 	}
 	replica := started.Replica()
 	n.registerRecovery(replica, nil)
-	return n.newReplicaRole(replica, func() nodeapi.RoleStatus {
+	replicaRole := n.newReplicaRole(replica, func() nodeapi.RoleStatus {
 		status := replica.Status()
 		return nodeapi.RoleStatus{
 			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: started.DescribeOutage(),
 			StoresNoAccounts: n.config.Member.ShardIndex >= n.config.Cluster.CA.AccountShardCount,
 		}
-	}, replica.Close), nil
+	}, replica.Close)
+	replicaRole.reload = func(settings *config.Node, _ *keys) error {
+		sequencers := n.listShardSequencers(settings.Cluster)
+		n.loop.Post(func() { started.SetSequencers(sequencers) })
+		return nil
+	}
+	return replicaRole, nil
+}
+
+func (n *node) listShardSequencers(cluster *config.Cluster) (sequencers []shard.Sequencer) {
+	for index, caller := range n.updateSequencerCallers(cluster).all {
+		sequencers = append(sequencers, shard.Sequencer{Caller: caller, IsRetired: cluster.GetCA(index).State == config.CARetired})
+	}
+	return sequencers
 }

@@ -18,7 +18,7 @@ import (
 
 func (n *node) getStatus() nodeapi.Status {
 	status := nodeapi.Status{
-		Name: n.config.Name, Role: n.config.Role, Group: n.config.Member.Group,
+		Name: n.config.Name, Role: n.config.Role, Group: n.config.Member.Group, CAID: n.getStatusCAID(n.config.Member),
 		Version: telemetry.GetVersion(), PID: os.Getpid(), RoleStatus: nodeapi.RoleStatus{Reason: "starting"},
 		Configuration: *n.configuration.Load(),
 	}
@@ -99,7 +99,7 @@ func (n *node) fetchStatuses(members []config.Member) []nodeapi.Status {
 	var calls sync.WaitGroup
 	for index, member := range members {
 		calls.Go(func() {
-			statuses[index] = nodeapi.Status{Name: member.Name, Role: member.Role, Group: member.Group}
+			statuses[index] = nodeapi.Status{Name: member.Name, Role: member.Role, Group: member.Group, CAID: n.getStatusCAID(member)}
 			reply, err := nodeapi.GetStatus.Call(n.getCaller(member), &rpc.Empty{}, nodeapi.StatusTimeout)
 			if err == nil {
 				err = json.Unmarshal(reply.JSON, &statuses[index])

@@ -6,7 +6,6 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/statuspage"
-	"heliotrope.example/mtca/verify"
 )
 
 // registerStatusPage serves the status page on the nodes that may call the others for their status.
@@ -17,9 +16,22 @@ func (n *node) registerStatusPage() {
 	listRole := func(role config.Role) []config.Member { return n.currentConfig.Load().Cluster.ListRole(role) }
 	statuspage.Register(n.statusMux, statuspage.Config{
 		NodeName: n.config.Name, Loop: n.loop,
-		GetPolicy:         func() *verify.Policy { return n.currentKeys.Load().policy },
 		CollectStatuses:   n.collectClusterStatus,
 		ListShardReplicas: func() []rpc.Caller { return n.getCallers(listRole(config.RoleShard)) },
-		ListReaders:       func() []rpc.Caller { return n.getCallers(listRole(config.RoleReader)) },
+		ListCAs:           n.listStatusPageCAs,
 	})
+}
+
+// listStatusPageCAs starts with the node's own CA, if that is active.
+func (n *node) listStatusPageCAs() (cas []statuspage.CA) {
+	for _, ca := range n.currentConfig.Load().Cluster.ListActiveCAs() {
+		policy, position := n.currentKeys.Load().policy.FindCA(ca.ID.TrustAnchorID), len(cas)
+		if ca.Index == n.config.Member.CAIndex {
+			position = 0
+		}
+		if policy != nil { // A reload stores the configuration and the keys in turn.
+			cas = slices.Insert(cas, position, statuspage.CA{Policy: policy, Readers: n.getCallers(ca.ListReaders())})
+		}
+	}
+	return cas
 }

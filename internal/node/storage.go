@@ -82,7 +82,7 @@ func limitOpenSegments(descriptorCount, logCount int) int {
 }
 
 func (n *node) getLogOrigin(logNumber uint16) string {
-	return mtc.LogOrigin(n.config.Cluster.CA.ID.TrustAnchorID, logNumber)
+	return mtc.LogOrigin(n.config.GetCA().ID.TrustAnchorID, logNumber)
 }
 
 func (n *node) getLogArchive(logNumber uint16) tilestore.Archive {
@@ -95,13 +95,13 @@ func (n *node) listMaintainedLogs(store *logstore.Store) (logs []maintenance.Log
 	for number := uint16(1); store != nil && store.GetLog(number) != nil; number++ {
 		log := store.GetLog(number)
 		maintained := maintenance.Log{
-			Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End(), Verifier: n.keys.policy.CAVerifier(),
-			PruningLimit: n.getPruningLimit(n.config.Cluster.CA.ID.TrustAnchorID, number),
+			Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End(), Verifier: n.keys.ownCA.CAVerifier(),
+			PruningLimit: n.getPruningLimit(n.config.GetCA().ID.TrustAnchorID, number),
 		}
 		for _, mirror := range n.config.Cluster.Mirrors {
 			maintained.PeerURLs = append(maintained.PeerURLs, mirror.GetMonitoringURL()+"/"+mtc.OriginHash(maintained.Origin))
 		}
-		for _, url := range n.config.Cluster.Log.FallbackURLs {
+		for _, url := range n.config.GetCA().Log.FallbackURLs {
 			maintained.PeerURLs = append(maintained.PeerURLs, fmt.Sprintf("%s/%d", url, number))
 		}
 		logs = append(logs, maintained)

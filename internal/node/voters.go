@@ -22,10 +22,10 @@ func (n *node) checkVotersAreListed(cluster *config.Cluster) error {
 	return nil
 }
 
-// applyReplicaLists gives the node's replica its peers in cluster, and the node's caller the sequencer's replicas.
+// applyReplicaLists gives the node's replica its peers in cluster, and the node's callers the sequencers' replicas.
 func (n *node) applyReplicaLists(cluster *config.Cluster) {
-	if n.sequencerCaller != nil {
-		n.sequencerCaller.SetMembers(n.getCallers(cluster.ListRole(config.RoleSequencer)))
+	if n.sequencers.Load() != nil {
+		n.updateSequencerCallers(cluster)
 	}
 	if replica := n.role.Load().replica; replica != nil {
 		peers, appendPeers := n.getRaftPeers(cluster, false), n.getRaftPeers(cluster, true)

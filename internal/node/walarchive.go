@@ -92,7 +92,7 @@ func (n *node) openWALArchive() (*walarchive.Archive, error) {
 		return nil, err
 	}
 	return walarchive.New(walarchive.Options{
-		Store: store, Group: group, Key: n.keys.walArchiveKey, CA: n.config.Cluster.CA.ID.String() + " " + string(n.keys.identity),
+		Store: store, Group: group, Key: n.keys.walArchiveKey, CA: n.config.GetCA().ID.String() + " " + string(n.keys.identity),
 		Parallelism: walArchiveParallelism, Logger: n.logger,
 	})
 }

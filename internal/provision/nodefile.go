@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -19,7 +20,7 @@ func getPublicURL(cluster *config.Cluster, member config.Member) *url.URL {
 	case config.RoleFrontend:
 		text = cluster.ACME.URL
 	case config.RoleReader:
-		text = cluster.Log.URL
+		text = cluster.GetCA(member.CAIndex).Log.URL
 	case config.RoleMirror:
 		text = cluster.Mirrors[member.Number-1].URL
 	default:
@@ -58,8 +59,12 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	}
 	if member.Role.StoresLog() {
 		node.Storage = cluster.Storage
-		if cluster.Policy.IsPublic() && len(node.Storage.SafeToPruneBefore) == 0 { // A mirror cannot tell that the CA is public.
-			node.Storage.SafeToPruneBefore = map[string]uint64{cluster.CA.ID.String(): 0}
+		if cluster.Policy.IsPublic() { // A mirror cannot tell that the CA is public.
+			node.Storage.SafeToPruneBefore = make(map[string]uint64)
+			for _, ca := range listMirroredCAs(cluster) {
+				node.Storage.SafeToPruneBefore[ca.ID.String()] = 0
+			}
+			maps.Copy(node.Storage.SafeToPruneBefore, cluster.Storage.SafeToPruneBefore)
 		}
 	}
 	if member.Role == config.RoleMirror {
@@ -79,19 +84,23 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 }
 
 func describeMirror(cluster *config.Cluster, mirror config.Mirror) *config.MirrorSettings {
-	ca := config.MirroredCA{
-		CertificateFile: CACertificateFile,
-		URLs:            append([]string{cluster.Log.URL}, cluster.Log.FallbackURLs...),
-	}
-	if index := cluster.Sequencer.InitialLog.MinimumIndex; index > 0 {
-		ca.MinimumIndexes = map[string]uint64{"1": index}
-	}
-	for _, peer := range cluster.Mirrors {
-		if peer.ID != mirror.ID {
-			ca.PeerURLs = append(ca.PeerURLs, peer.GetMonitoringURL())
+	settings := &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey}
+	for _, listed := range listMirroredCAs(cluster) {
+		ca := config.MirroredCA{
+			CertificateFile: getCertificateFile(listed), URLs: append([]string{listed.Log.URL}, listed.Log.FallbackURLs...),
+			Frozen: listed.State == config.CARetired,
 		}
+		if index := listed.InitialLog.MinimumIndex; index > 0 {
+			ca.MinimumIndexes = map[string]uint64{"1": index}
+		}
+		for _, peer := range cluster.Mirrors {
+			if peer.ID != mirror.ID {
+				ca.PeerURLs = append(ca.PeerURLs, peer.GetMonitoringURL())
+			}
+		}
+		settings.CAs = append(settings.CAs, ca)
 	}
-	return &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey, CAs: []config.MirroredCA{ca}}
+	return settings
 }
 
 // removeRetiredPeers reports whether node listed a replaced mirror, which would raise the number of peers that must confirm a skip.
@@ -103,8 +112,13 @@ func removeRetiredPeers(cluster *config.Cluster, node *config.Node) (hasChanged 
 	for _, mirror := range cluster.Mirrors { // A successor at the same URL comes later.
 		isRetired[mirror.GetMonitoringURL()] = mirror.IsPastOverlap(time.Now())
 	}
-	peers := &node.Mirror.CAs[0].PeerURLs
-	count := len(*peers)
-	*peers = slices.DeleteFunc(*peers, func(peerURL string) bool { return isRetired[peerURL] })
-	return len(*peers) < count
+	for index := range node.Mirror.CAs {
+		ca := &node.Mirror.CAs[index]
+		if index == 0 || slices.ContainsFunc(cluster.ListCAs(), func(listed config.ListedCA) bool { return getCertificateFile(listed) == ca.CertificateFile }) {
+			count := len(ca.PeerURLs)
+			ca.PeerURLs = slices.DeleteFunc(ca.PeerURLs, func(peerURL string) bool { return isRetired[peerURL] })
+			hasChanged = hasChanged || len(ca.PeerURLs) < count
+		}
+	}
+	return hasChanged
 }

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/verify"
@@ -24,7 +25,7 @@ const (
 	TLSRootFile = "tls-root.pem"
 )
 
-// Files that only this package reads. They do not include the CA key.
+// Files that only this package reads. They include no key of a CA that was never in reserve.
 const (
 	// RecordFile is the cluster file as of the last run. It is written last, so its presence marks a complete directory.
 	RecordFile            = "provisioning/cluster.toml"
@@ -51,11 +52,12 @@ const (
 // provisioner holds what the directories of all nodes are made from.
 type provisioner struct {
 	output
-	cluster       *config.Cluster
-	trust         *verify.Trust
-	internalRoots []byte // PEM
-	internalRoot  *tlsRoot
-	publicRoot    *tlsRoot
+	cluster        *config.Cluster
+	trust          *verify.Trust
+	caCertificates map[int]string // PEM, by CA index
+	internalRoots  []byte         // PEM
+	internalRoot   *tlsRoot
+	publicRoot     *tlsRoot
 	// hasHadWALArchive is true if the previous cluster file had one.
 	hasHadWALArchive bool
 }
@@ -82,21 +84,17 @@ func Create(cluster *config.Cluster, directory string) ([]string, error) {
 	return p.finish()
 }
 
-// createSigningKeys generates the keys of the CA and of its own mirrors, and the files that publish them.
+// createSigningKeys generates the keys of the CAs and of their own mirrors, and the files that publish them.
 func (p *provisioner) createSigningKeys() error {
 	for _, member := range p.cluster.ListRole(config.RoleMirror) {
 		if err := p.createMirrorKey(member); err != nil {
 			return err
 		}
 	}
-	caKey, err := p.createSigningKey(p.cluster.CA.ID, p.cluster.CA.KeyFile, p.cluster.ListRole(config.RoleSequencer)...)
-	if err != nil {
+	p.trust = &verify.Trust{Quorum: p.cluster.CA.MirrorQuorum, Cosigners: listCosigners(p.cluster, time.Now())}
+	if err := p.addCAs(nil); err != nil {
 		return err
 	}
-	if p.trust, err = createTrust(p.cluster, caKey); err != nil {
-		return err
-	}
-	p.addPublic(CACertificateFile, []byte(p.trust.CACertificate))
 	return p.addTrust(".")
 }
 
@@ -150,7 +148,7 @@ func (p *provisioner) addInternalRoot() (err error) {
 func (p *provisioner) addNode(member config.Member) error {
 	p.addSecret(filepath.Join(member.Name, adminTokenFile), []byte(rand.Text()+"\n"))
 	if member.Role == config.RoleMirror {
-		p.addPublic(filepath.Join(member.Name, CACertificateFile), []byte(p.trust.CACertificate))
+		p.addMirroredCertificates(member, nil)
 	} else {
 		p.addPublic(filepath.Join(member.Name, internalRootsFile), p.internalRoots)
 		if err := errors.Join(p.addTrust(member.Name), p.addInternalCertificate(member)); err != nil {
@@ -184,7 +182,7 @@ func (p *provisioner) addPublicCertificate(member config.Member) error {
 	}
 	hosts := []string{publicURL.Hostname(), member.GetHost()}
 	if member.Role == config.RoleReader {
-		for _, text := range p.cluster.Log.FormerURLs {
+		for _, text := range p.cluster.GetCA(member.CAIndex).Log.FormerURLs {
 			formerURL, _ := url.Parse(text) // The cluster is checked.
 			hosts = append(hosts, formerURL.Hostname())
 		}

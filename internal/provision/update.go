@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -32,7 +33,10 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 	if err := cluster.AdvanceGenerations(previous, replacedNames); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust), cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
+	if err = cluster.CheckSuccessor(previous); err == nil {
+		err = p.addCAs(previous)
+	}
+	if err := errors.Join(err, cluster.CheckTrust(p.trust), cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
 		return nil, err
 	}
 	if cluster.DataRoot != previous.DataRoot {
@@ -51,8 +55,6 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 			if err = p.createMirrorKey(member); err == nil {
 				err = p.addNode(member)
 			}
-		} else if member.Role == config.RoleSequencer {
-			err = errors.Join(p.copyCAKey(member), p.addNode(member))
 		} else {
 			err = p.addNode(member)
 		}
@@ -65,15 +67,6 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 		return nil, err
 	}
 	return p.finish()
-}
-
-// copyCAKey gives an added sequencer replica the key of the first one.
-func (p *provisioner) copyCAKey(member config.Member) error {
-	source := p.getPath(filepath.Join(p.cluster.ListRole(config.RoleSequencer)[0].Name, signingKeyFile))
-	if _, err := p.createSigningKey(p.cluster.CA.ID, source, member); err != nil {
-		return fmt.Errorf("%s needs a copy of the CA key: %w", member.Name, err)
-	}
-	return nil
 }
 
 // updateTrust publishes the mirror policy once every unexpired certificate satisfies it. The sequencer keeps the
@@ -93,6 +86,7 @@ func (p *provisioner) updateTrust() error {
 // inheritFixedValues completes cluster as Create completed previous.
 func inheritFixedValues(cluster, previous *config.Cluster) {
 	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, previous.CA.AccountShardCount)
+	cluster.CA.PublicKey = previous.CA.PublicKey
 	for index := range cluster.Mirrors {
 		mirror := &cluster.Mirrors[index]
 		previousMirror, _ := previous.FindMirror(mirror.ID)
@@ -103,6 +97,14 @@ func inheritFixedValues(cluster, previous *config.Cluster) {
 func (p *provisioner) updateNode(member, previousMember config.Member, previous *config.Cluster) error {
 	if p.cluster.Generations[member.Name] != previous.Generations[member.Name] {
 		if err := p.addInternalCertificate(member); err != nil {
+			return err
+		}
+	}
+	if member.Role == config.RoleMirror {
+		p.addMirroredCertificates(member, previous)
+	}
+	if member.Role == config.RoleSequencer && !slices.Equal(listCAStates(p.cluster), listCAStates(previous)) {
+		if err := p.updateSequencerTrust(member); err != nil {
 			return err
 		}
 	}
@@ -124,6 +126,13 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 		merged.Storage.SafeToPruneBefore = node.Storage.SafeToPruneBefore
 	}
 	return p.addNodeFile(member, merged)
+}
+
+func listCAStates(cluster *config.Cluster) (states []config.CAState) {
+	for _, ca := range cluster.ListCAs() {
+		states = append(states, ca.State)
+	}
+	return states
 }
 
 // hasOutdatedPublicCertificate reports whether member has a generated certificate for another host than that of its

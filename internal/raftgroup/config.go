@@ -125,9 +125,11 @@ type Config struct {
 	// group's leader calls. A replica that cannot reach it is unfit for CauseDependency.
 	ListDependency func() []rpc.Caller
 	DependencyName string
-	Mux            *rpc.Mux
-	StateMachine   StateMachine
-	Logger         *slog.Logger
+	// CountDependencies, unless it is nil, returns the number of groups in ListDependency, each of which must have a reachable leader.
+	CountDependencies func() int
+	Mux               *rpc.Mux
+	StateMachine      StateMachine
+	Logger            *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Random supplies election jitter. It may be nil.

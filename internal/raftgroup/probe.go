@@ -71,6 +71,8 @@ type Prober struct {
 
 	// onRound, unless it is nil, receives the outcome of each round.
 	onRound func(hasLeader bool)
+	// countGroups, unless it is nil, returns the number of leaders that a round must reach. The default is 1.
+	countGroups func() int
 	// interval is the time from the next round to the one after it.
 	interval time.Duration
 }
@@ -90,13 +92,20 @@ func (p *Prober) startRound() {
 	p.Loop.After(delay, p.startRound)
 	replicas := p.ListReplicas()
 	awaitedCount, hasLeader, interval := len(replicas), false, idleProbeInterval
+	missingLeaderCount := 1
+	if p.countGroups != nil {
+		missingLeaderCount = p.countGroups()
+	}
 	countReply := func(reply *probeReply, err error) {
 		if awaitedCount--; err == nil {
 			interval = min(interval, max(reply.Interval, ProbeInterval))
 		}
-		isFirstLeader := err == nil && reply.Leader && !hasLeader
-		hasLeader = hasLeader || isFirstLeader
-		if p.onRound != nil && (isFirstLeader || awaitedCount == 0 && !hasLeader) {
+		if err == nil && reply.Leader {
+			missingLeaderCount--
+		}
+		isLastLeader := missingLeaderCount == 0 && !hasLeader
+		hasLeader = hasLeader || isLastLeader
+		if p.onRound != nil && (isLastLeader || awaitedCount == 0 && !hasLeader) {
 			p.onRound(hasLeader)
 		}
 		if awaitedCount == 0 {
@@ -116,7 +125,7 @@ func (p *Prober) startRound() {
 // probeDependency keeps the replica unfit while it reaches no leader among Config.ListDependency.
 func (r *Replica) probeDependency() {
 	prober := &Prober{
-		Loop: r.config.Loop, Client: fmt.Sprint(r.config.Group, "/", r.config.ID), ListReplicas: r.config.ListDependency,
+		Loop: r.config.Loop, Client: fmt.Sprint(r.config.Group, "/", r.config.ID), ListReplicas: r.config.ListDependency, countGroups: r.config.CountDependencies,
 		onRound: func(hasLeader bool) {
 			reason := ""
 			if !hasLeader {

@@ -17,12 +17,13 @@ import (
 // lookupResult is the document at /api/lookup.
 type lookupResult struct {
 	verdict
-	Time   int64          `json:"time"`
-	Serial string         `json:"serial"` // hexadecimal, because JavaScript numbers have only 53 bits
-	Log    uint16         `json:"log"`
-	Index  uint64         `json:"index"`
-	Entry  inspect.Item   `json:"entry,omitzero"`
-	Proofs []proofDiagram `json:"proofs"`
+	CAID   mtc.TrustAnchorID `json:"ca_id"`
+	Time   int64             `json:"time"`
+	Serial string            `json:"serial"` // hexadecimal, because JavaScript numbers have only 53 bits
+	Log    uint16            `json:"log"`
+	Index  uint64            `json:"index"`
+	Entry  inspect.Item      `json:"entry,omitzero"`
+	Proofs []proofDiagram    `json:"proofs"`
 }
 
 // verdict is the outcome of a look-up: "valid", "expired", "revoked", "invalid", "null entry", "pruned", "not found"
@@ -35,18 +36,18 @@ type verdict struct {
 const staleReaderDetail = "no reader could confirm with the sequencer that its data is current"
 
 // lookUp returns an error only if the readers do not answer, or if their answer does not verify.
-func (s *server) lookUp(q *query, now time.Time) (*lookupResult, error) {
-	result := &lookupResult{Time: now.Unix(), Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
-	report, err := s.fetchReport(q.serial)
+func (ca *CA) lookUp(q *query, now time.Time) (*lookupResult, error) {
+	result := &lookupResult{CAID: ca.Policy.CA().ID, Time: now.Unix(), Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
+	report, err := ca.fetchReport(q.serial)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("no reader answers: %w", err)
 	case q.certificate != nil:
-		err = s.describeCertificate(result, q, report, now)
+		err = ca.describeCertificate(result, q, report, now)
 	case report.isPruned:
 		result.verdict = verdict{"pruned", "the readers no longer store the entry at this index"}
 	case len(report.Entry) > 0:
-		err = s.describeEntry(result, report, now)
+		err = ca.describeEntry(result, report, now)
 	case report.IsCurrent:
 		result.verdict = verdict{"not found", "the log has no certified entry at this index"}
 	default:
@@ -78,12 +79,12 @@ func (r *entryReport) getRank() int {
 }
 
 // fetchReport asks all readers, and returns the first current report, or else the best one.
-func (s *server) fetchReport(serial mtc.Serial) (best *entryReport, err error) {
+func (ca *CA) fetchReport(serial mtc.Serial) (best *entryReport, err error) {
 	type answer struct {
 		report *readerapi.EntryReport
 		err    error
 	}
-	readers := s.ListReaders()
+	readers := ca.Readers
 	answers := make(chan answer, len(readers))
 	for _, reader := range readers {
 		readerapi.LookUp.Go(reader, &readerapi.SerialRequest{Serial: serial}, lookupTimeout,
@@ -112,7 +113,7 @@ func (s *server) fetchReport(serial mtc.Serial) (best *entryReport, err error) {
 }
 
 // describeEntry verifies and describes the proofs that the log has for an entry.
-func (s *server) describeEntry(result *lookupResult, report *entryReport, now time.Time) (err error) {
+func (ca *CA) describeEntry(result *lookupResult, report *entryReport, now time.Time) (err error) {
 	if result.Entry, err = inspect.DescribeEntry(report.Entry); err != nil {
 		return err
 	}
@@ -125,7 +126,7 @@ func (s *server) describeEntry(result *lookupResult, report *entryReport, now ti
 			return fmt.Errorf("the proof gives hash %v for subtree %v, expected %v", actual, proof.Subtree, expected)
 		}
 		diagram.Landmark = landmarkNumber
-		diagram.verifyCosignatures(s.GetPolicy(), result.Log, &proof)
+		diagram.verifyCosignatures(ca.Policy, result.Log, &proof)
 		if landmarkNumber == 0 && len(diagram.Cosigners) == 0 {
 			return fmt.Errorf("subtree %v has no valid cosignature", proof.Subtree)
 		}
@@ -145,16 +146,16 @@ func (s *server) describeEntry(result *lookupResult, report *entryReport, now ti
 
 // describeCertificate verifies a pasted certificate, and compares it with the log. It describes the log's entry if
 // both succeed, and otherwise what the certificate claims.
-func (s *server) describeCertificate(result *lookupResult, q *query, report *entryReport, now time.Time) error {
+func (ca *CA) describeCertificate(result *lookupResult, q *query, report *entryReport, now time.Time) error {
 	// A landmark with the subtree of a standalone certificate would keep Verify from checking the cosignatures.
 	snapshot, landmark := new(verify.Snapshot), report.Landmark
-	if _, isStandalone := q.certificate.Proof.FindSignature(s.GetPolicy().CA().ID); landmark.Ready && !isStandalone {
+	if _, isStandalone := q.certificate.Proof.FindSignature(ca.Policy.CA().ID); landmark.Ready && !isStandalone {
 		snapshot.Subtrees = append(snapshot.Subtrees, verify.TrustedSubtree{
 			LogNumber: q.certificate.Serial.LogNumber(), Landmark: landmark.Landmark,
 			Start: landmark.Subtree.Start, End: landmark.Subtree.End, Hash: landmark.SubtreeHash,
 		})
 	}
-	verifier, err := s.GetPolicy().NewVerifier(snapshot)
+	verifier, err := ca.Policy.NewVerifier(snapshot)
 	if err != nil {
 		return err
 	}
@@ -178,7 +179,7 @@ func (s *server) describeCertificate(result *lookupResult, q *query, report *ent
 	case !bytes.Equal(report.Entry, q.certificate.Entry):
 		result.verdict = verdict{"invalid", "the certificate verifies, but the log has another entry at its index"}
 	default:
-		err = s.describeEntry(result, report, now)
+		err = ca.describeEntry(result, report, now)
 		if result.State == "valid" && verifyErr != nil { // The CA certificate is outside its validity period.
 			result.verdict = verdict{"invalid", verifyErr.Error()}
 		}
@@ -187,7 +188,7 @@ func (s *server) describeCertificate(result *lookupResult, q *query, report *ent
 	// A certificate too malformed to be described or drawn already has the verdict of Verify.
 	result.Entry, _ = inspect.DescribeEntry(q.certificate.Entry)
 	if diagram, err := newProofDiagram(q.serial.Index(), q.certificate.Entry, &q.certificate.Proof); err == nil {
-		diagram.verifyCosignatures(s.GetPolicy(), result.Log, &q.certificate.Proof)
+		diagram.verifyCosignatures(ca.Policy, result.Log, &q.certificate.Proof)
 		if len(q.certificate.Proof.Cosignatures) == 0 && diagram.Path[0].treeNode == (treeNode{landmark.Subtree, landmark.SubtreeHash}) {
 			diagram.Landmark = landmark.Landmark
 		}

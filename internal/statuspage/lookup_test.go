@@ -17,7 +17,6 @@ import (
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
-	"heliotrope.example/mtca/verify"
 )
 
 // newReader returns a reader that answers each look-up with report or, if it is nil, as for a pruned entry.
@@ -87,7 +86,7 @@ func TestLookupStatesOnlyWhatItVerified(t *testing.T) {
 			readers = append(readers, newReader(report))
 		}
 		mux, response := http.NewServeMux(), httptest.NewRecorder()
-		Register(mux, Config{Loop: loop, GetPolicy: func() *verify.Policy { return ca.Policy }, ListReaders: func() []rpc.Caller { return readers }})
+		Register(mux, Config{Loop: loop, ListCAs: func() []CA { return []CA{{Policy: ca.Policy, Readers: readers}} }})
 		mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/api/lookup", strings.NewReader(test.query)))
 		var result struct {
 			State, Detail string

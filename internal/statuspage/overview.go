@@ -18,6 +18,8 @@ type overview struct {
 	Time     int64             `json:"time"`
 	NodeName string            `json:"node_name"`
 	CAID     mtc.TrustAnchorID `json:"ca_id"`
+	// ActiveCAs includes CAID, to which the landmarks belong.
+	ActiveCAs []mtc.TrustAnchorID `json:"active_cas"`
 	// Health is nodeapi.Health.Summarize. Problems has the worst first.
 	Health   string    `json:"health"`
 	Problems []problem `json:"problems"`
@@ -52,15 +54,18 @@ type landmark struct {
 }
 
 // collectOverview asks all nodes in parallel, so it takes at most nodeapi.StatusTimeout.
-func (s *server) collectOverview() *overview {
+func (s *server) collectOverview(ca *CA) *overview {
 	now := time.Now()
-	result := &overview{Time: now.Unix(), NodeName: s.NodeName, CAID: s.GetPolicy().CA().ID}
+	result := &overview{Time: now.Unix(), NodeName: s.NodeName, CAID: ca.Policy.CA().ID}
+	for _, active := range s.ListCAs() {
+		result.ActiveCAs = append(result.ActiveCAs, active.Policy.CA().ID)
+	}
 	var calls sync.WaitGroup
 	calls.Go(func() { result.Nodes = s.CollectStatuses() })
 	calls.Go(func() { result.Issuance = s.collectIssuance(now) })
 	calls.Go(func() {
 		var err error
-		if result.Landmarks, err = s.fetchLandmarks(); err != nil {
+		if result.Landmarks, err = ca.fetchLandmarks(); err != nil {
 			result.LandmarkError = err.Error()
 		}
 	})
@@ -110,8 +115,8 @@ func (s *server) collectIssuance(now time.Time) (samples []sample) {
 }
 
 // fetchLandmarks returns the list of the reader that has the latest landmark.
-func (s *server) fetchLandmarks() (landmarks []landmark, err error) {
-	lists, err := callAll(readerapi.ListLandmarks, s.ListReaders())
+func (ca *CA) fetchLandmarks() (landmarks []landmark, err error) {
+	lists, err := callAll(readerapi.ListLandmarks, ca.Readers)
 	if len(lists) == 0 {
 		return nil, err
 	}

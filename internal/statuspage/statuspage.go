@@ -3,6 +3,7 @@
 package statuspage
 
 import (
+	"bytes"
 	"embed"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
@@ -18,6 +19,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -39,11 +41,40 @@ var assets embed.FS
 // Config connects the page to a cluster. Its functions follow a reload of the cluster file.
 type Config struct {
 	NodeName          string
-	GetPolicy         func() *verify.Policy
 	Loop              eventloop.Loop
 	CollectStatuses   func() []nodeapi.Status
 	ListShardReplicas func() []rpc.Caller
-	ListReaders       func() []rpc.Caller
+	// ListCAs returns the active CAs, the default first.
+	ListCAs func() []CA
+}
+
+// CA is one of the cluster's CAs. The page shows one at a time.
+type CA struct {
+	Policy  *verify.Policy // of this CA alone
+	Readers []rpc.Caller
+}
+
+// findCA returns the CA with the ID in text, or the default one for an empty text.
+func (s *server) findCA(text string) (*CA, error) {
+	for _, ca := range s.ListCAs() {
+		if text == "" || ca.Policy.CA().ID.String() == text {
+			return &ca, nil
+		}
+	}
+	return nil, fmt.Errorf("CA %.64q is not active", text)
+}
+
+// selectIssuer returns the issuer of a pasted certificate if that is an active CA, and otherwise shown.
+func (s *server) selectIssuer(q *query, shown *CA) *CA {
+	if q.certificate == nil {
+		return shown
+	}
+	for _, ca := range s.ListCAs() {
+		if entry, err := mtc.ParseEntry(q.certificate.Entry); err == nil && bytes.Equal(entry.Issuer, mtc.MarshalIssuerName(ca.Policy.CA().ID)) {
+			return &ca
+		}
+	}
+	return shown
 }
 
 type server struct {
@@ -71,8 +102,13 @@ func Register(mux *http.ServeMux, settings Config) {
 	handle("POST /api/lookup", s.serveLookup)
 }
 
-func (s *server) serveOverview(writer http.ResponseWriter, _ *http.Request) {
-	collected, _, _ := s.overviews.Do("", func() (any, error) { return s.collectOverview(), nil })
+func (s *server) serveOverview(writer http.ResponseWriter, request *http.Request) {
+	ca, err := s.findCA(request.URL.Query().Get("ca"))
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusNotFound)
+		return
+	}
+	collected, _, _ := s.overviews.Do(string(ca.Policy.CA().ID), func() (any, error) { return s.collectOverview(ca), nil })
 	writeJSON(writer, collected)
 }
 
@@ -101,7 +137,12 @@ func (s *server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	result, err := s.lookUp(parsed, s.Loop.Now())
+	ca, err := s.findCA(request.URL.Query().Get("ca"))
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusNotFound)
+		return
+	}
+	result, err := s.selectIssuer(parsed, ca).lookUp(parsed, s.Loop.Now())
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -2,12 +2,14 @@ package nodeapi
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/mtc"
 )
 
 // Severity ranks a Problem.
@@ -74,7 +76,17 @@ func AssessHealth(statuses []Status) *Health {
 	return health
 }
 
-// assessRole adds an outage if none of nodes can issue, and otherwise a fault for each Raft group without a leader.
+// CheckRoleOfCA returns why no node of role does its part of an issuance by the CA with id, or nil.
+func CheckRoleOfCA(statuses []Status, role config.Role, id mtc.TrustAnchorID) error {
+	var health Health
+	health.assessRole(role, slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role || status.CAID != id }))
+	if len(health.Problems) == 0 {
+		return nil
+	}
+	return errors.New(health.Problems[0].Text)
+}
+
+// assessRole adds an outage if none of nodes can issue, and otherwise a fault for each Raft group without a leader and each CA without a reader.
 func (h *Health) assessRole(role config.Role, nodes []Status) {
 	severity := SeverityOutage
 	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node Status) bool { return node.CanIssue() && !node.StoresNoAccounts }) {
@@ -82,10 +94,15 @@ func (h *Health) assessRole(role config.Role, nodes []Status) {
 	}
 	groups := make(map[string][]Status)
 	for _, node := range nodes {
-		groups[node.Group] = append(groups[node.Group], node)
+		key := cmp.Or(node.Group, string(node.CAID))
+		groups[key] = append(groups[key], node)
 	}
-	for _, name := range slices.Sorted(maps.Keys(groups)) {
-		members := groups[name]
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		members := groups[key]
+		name, kind := members[0].Group, string(role)
+		if id := members[0].CAID; id != "" {
+			kind += " of CA " + id.String()
+		}
 		reachable := slices.DeleteFunc(slices.Clone(members), func(node Status) bool { return !node.IsReachable() })
 		leaderIndex := slices.IndexFunc(members, func(node Status) bool { return node.Leader })
 		switch {
@@ -95,9 +112,9 @@ func (h *Health) assessRole(role config.Role, nodes []Status) {
 		case name != "":
 			h.addProblem(severity, "%s cannot issue: %s", name, members[leaderIndex].describeFailure())
 		case len(reachable) == 0:
-			h.addProblem(severity, "no %s is reachable", role)
+			h.addProblem(severity, "no %s is reachable", kind)
 		default:
-			h.addProblem(severity, "no %s is available: %s", role, reachable[0].describeFailure())
+			h.addProblem(severity, "no %s is available: %s", kind, reachable[0].describeFailure())
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/mtc"
 )
 
 // StatusTimeout is the time after which a node counts as unreachable.
@@ -22,11 +23,13 @@ const maxStatusBytes = 16 << 20
 
 // Status is the JSON document at /status.
 type Status struct {
-	Name    string      `json:"name"`
-	Role    config.Role `json:"role"`
-	Group   string      `json:"group"`
-	Version string      `json:"version"`
-	PID     int         `json:"pid"`
+	Name  string      `json:"name"`
+	Role  config.Role `json:"role"`
+	Group string      `json:"group"`
+	// CAID is set for a sequencer replica or reader, if the cluster has several CAs.
+	CAID    mtc.TrustAnchorID `json:"ca_id,omitzero"`
+	Version string            `json:"version"`
+	PID     int               `json:"pid"`
 	RoleStatus
 	Configuration Configuration `json:"configuration,omitzero"`
 }
@@ -46,6 +49,8 @@ const ClusterFilePart = "the cluster file"
 type Configuration struct {
 	// Digests identifies, by name, each part of the configuration that must be the same on all nodes that load it.
 	Digests map[string]string `json:"digests,omitempty"`
+	// ActiveCAs is set if the cluster has several CAs.
+	ActiveCAs []mtc.TrustAnchorID `json:"active_cas,omitempty"`
 	// ReloadError is set if the last reload failed.
 	ReloadError string `json:"reload_error,omitempty"`
 	// RestartKeys lists the changed keys that the last successful reload could not apply.

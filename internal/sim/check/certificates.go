@@ -18,6 +18,7 @@ import (
 
 // certificate is a decoded certificate of either form (draft, Section 6).
 type certificate struct {
+	issuerName   string
 	serial       serial
 	leafHash     tlog.Hash
 	start, end   uint64
@@ -30,7 +31,7 @@ func parseCertificate(der []byte) (*certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &certificate{serial: serial(outer.SerialNumber.Uint64()), cosignatures: map[string][]byte{}}
+	parsed := &certificate{issuerName: parseCAName(outer.RawIssuer), serial: serial(outer.SerialNumber.Uint64()), cosignatures: map[string][]byte{}}
 	input := cryptobyte.String(outer.Signature)
 	var extensions, hashes, cosignatures cryptobyte.String
 	if !outer.SerialNumber.IsUint64() || !input.ReadUint16LengthPrefixed(&extensions) ||
@@ -94,6 +95,8 @@ func (c *checker) verifyCertificate(record *history.Certificate) error {
 	if err != nil {
 		return err
 	}
+	parsed.serial = c.keys.renumberSerial(parsed.issuerName, parsed.serial)
+	ca, _ := c.keys.getCA(parsed.serial.logNumber())
 	signed := subtree{c.keys.formatOrigin(parsed.serial.logNumber()), int64(parsed.start), int64(parsed.end)}
 	hash, err := c.hashFinalSubtree(signed)
 	if err == nil {
@@ -115,9 +118,9 @@ func (c *checker) verifyCertificate(record *history.Certificate) error {
 		case signer == nil: // Clients ignore unknown cosigners.
 		case !signer.verifySubtree(0, signed, hash, signature):
 			return fmt.Errorf("serial %v has an invalid cosignature of %s", parsed.serial, name)
-		case signer == c.keys.ca:
+		case signer == ca:
 			hasCASignature = true
-		default:
+		case !slices.Contains(c.keys.cas, signer):
 			mirrorCount++
 		}
 	}

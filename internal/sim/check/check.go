@@ -23,10 +23,11 @@ import (
 
 // Config is the input of Run. Issuance must have stopped. The struct tags define command-line flags.
 type Config struct {
-	History string            `placeholder:"DIR" help:"History files. Without it, only the logs are checked."`
-	Trust   string            `placeholder:"FILE" help:"trust.json."`
-	Readers []string          `name:"reader" placeholder:"URL" help:"A reader's URL, without the log number."`
-	Mirrors map[string]string `name:"mirror" placeholder:"NODE=URL" help:"A mirror's node name and URL, without the origin hash."`
+	History        string            `placeholder:"DIR" help:"History files. Without it, only the logs are checked."`
+	Trust          string            `placeholder:"FILE" help:"trust.json."`
+	Readers        []string          `name:"reader" placeholder:"URL" help:"A reader's URL, without the log number."`
+	FurtherReaders map[string]string `name:"further-readers" placeholder:"ID=URL,..." help:"The readers of a further CA of the trust file. Without them it must have issued nothing."`
+	Mirrors        map[string]string `name:"mirror" placeholder:"NODE=URL" help:"A mirror's node name and URL, without the origin hash."`
 
 	Copy       *uint         `placeholder:"N" help:"Read the entries of one reader or mirror only: number N, modulo their count. Give each machine its own N. Default: all."`
 	StartIndex int64         `placeholder:"INDEX" help:"Skip the entries of log 1 below this index, such as those of an initial log."`

@@ -14,6 +14,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"filippo.io/torchwood"
@@ -32,8 +34,8 @@ const (
 
 // keySet is the content of trust.json.
 type keySet struct {
-	ca        *cosigner
-	cosigners map[string]*cosigner // by name; includes ca
+	cas       []*cosigner          // in the order of the file
+	cosigners map[string]*cosigner // by name; includes cas
 	quorum    int
 }
 
@@ -62,7 +64,10 @@ func parseKeySet(data []byte) (*keySet, error) {
 	var file struct {
 		CACertificate string `json:"ca_certificate"`
 		Quorum        int    `json:"quorum"`
-		Cosigners     []struct {
+		FurtherCAs    []struct {
+			Certificate string `json:"ca_certificate"`
+		} `json:"further_cas"`
+		Cosigners []struct {
 			ID        string `json:"id"`
 			PublicKey []byte `json:"public_key"`
 		} `json:"cosigners"`
@@ -77,7 +82,13 @@ func parseKeySet(data []byte) (*keySet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ca_certificate: %w", err)
 	}
-	keys := &keySet{ca: ca, cosigners: map[string]*cosigner{ca.name: ca}, quorum: file.Quorum}
+	keys := &keySet{cas: []*cosigner{ca}, cosigners: map[string]*cosigner{ca.name: ca}, quorum: file.Quorum}
+	for _, further := range file.FurtherCAs {
+		if ca, err = parseCACertificate(further.Certificate); err != nil {
+			return nil, fmt.Errorf("further_cas: %w", err)
+		}
+		keys.cas, keys.cosigners[ca.name] = append(keys.cas, ca), ca
+	}
 	for _, mirror := range file.Cosigners {
 		name := enterpriseName + mirror.ID
 		if keys.cosigners[name], err = newCosigner(name, mirror.PublicKey); err != nil {
@@ -87,7 +98,6 @@ func parseKeySet(data []byte) (*keySet, error) {
 	return keys, nil
 }
 
-// parseCACertificate reads the CA's ID from the only attribute of the subject (draft, Section 7.1).
 func parseCACertificate(text string) (*cosigner, error) {
 	block, _ := pem.Decode([]byte(text))
 	if block == nil {
@@ -97,13 +107,21 @@ func parseCACertificate(text string) (*cosigner, error) {
 	if err != nil {
 		return nil, err
 	}
-	const tagRelativeOID = 13
-	id := cryptobyte.String(certificate.RawSubject)
-	if !id.ReadASN1(&id, asn1.SEQUENCE) || !id.ReadASN1(&id, asn1.SET) || !id.ReadASN1(&id, asn1.SEQUENCE) ||
-		!id.SkipASN1(asn1.OBJECT_IDENTIFIER) || !id.ReadASN1(&id, tagRelativeOID) {
+	name := parseCAName(certificate.RawSubject)
+	if name == "" {
 		return nil, fmt.Errorf("subject %q is not a trust anchor ID", certificate.Subject)
 	}
-	return newCosigner(formatCosignerName(id), certificate.RawSubjectPublicKeyInfo)
+	return newCosigner(name, certificate.RawSubjectPublicKeyInfo)
+}
+
+// parseCAName returns the cosigner's name for a DER name with a trust anchor ID as its only attribute (draft, Section 7.1), or "".
+func parseCAName(id cryptobyte.String) string {
+	const tagRelativeOID = 13
+	if !id.ReadASN1(&id, asn1.SEQUENCE) || !id.ReadASN1(&id, asn1.SET) || !id.ReadASN1(&id, asn1.SEQUENCE) ||
+		!id.SkipASN1(asn1.OBJECT_IDENTIFIER) || !id.ReadASN1(&id, tagRelativeOID) {
+		return ""
+	}
+	return formatCosignerName(id)
 }
 
 // formatCosignerName returns "" if the binary trust anchor ID is malformed.
@@ -184,9 +202,34 @@ func (k *keySet) Verifier(name string, keyHash uint32) (note.Verifier, error) {
 	return nil, &note.UnknownVerifierError{Name: name, KeyHash: keyHash}
 }
 
-// formatOrigin returns the origin of a log of the CA (mtc-tlog, Serving Issuance Logs).
+// logNumberStride gives the logs of all CAs distinct numbers within the checker: log 1 of the second CA is 1001.
+const logNumberStride = 1000
+
+// findCA returns the index of the CA with a cosigner's name, or else of the first.
+func (k *keySet) findCA(name string) int {
+	return max(slices.IndexFunc(k.cas, func(ca *cosigner) bool { return ca.name == name }), 0)
+}
+
+// renumberSerial returns the checker's serial number for one of the CA with caName.
+func (k *keySet) renumberSerial(caName string, issued serial) serial {
+	if issued == 0 {
+		return 0
+	}
+	return issued + newSerial(uint16(k.findCA(caName)*logNumberStride), 0)
+}
+
+// getCA returns the CA of a log with the checker's number. A number beyond all CAs belongs to the first.
+func (k *keySet) getCA(logNumber uint16) (ca *cosigner, ownNumber uint16) {
+	if index := int(logNumber / logNumberStride); index < len(k.cas) {
+		return k.cas[index], logNumber % logNumberStride
+	}
+	return k.cas[0], logNumber
+}
+
+// formatOrigin returns the origin of a log with the checker's number (mtc-tlog, Serving Issuance Logs).
 func (k *keySet) formatOrigin(logNumber uint16) string {
-	return fmt.Sprintf("%s.0.%d", k.ca.name, logNumber)
+	ca, ownNumber := k.getCA(logNumber)
+	return fmt.Sprintf("%s.0.%d", ca.name, ownNumber)
 }
 
 // signedCheckpoint is a checkpoint with at least one valid signature.
@@ -208,9 +251,9 @@ func (k *keySet) openCheckpoint(text []byte) (*signedCheckpoint, error) {
 	for _, signature := range opened.Sigs {
 		timestamp, timestampError := torchwood.CosignatureTimestamp(signature)
 		signed.latestTimestamp, err = max(signed.latestTimestamp, timestamp), cmp.Or(err, timestampError)
-		if signature.Name != k.ca.name {
-			signed.mirrors = append(signed.mirrors, k.cosigners[signature.Name])
-		} else {
+		if signer := k.cosigners[signature.Name]; !slices.Contains(k.cas, signer) {
+			signed.mirrors = append(signed.mirrors, signer)
+		} else if strings.HasPrefix(signed.Origin, signer.name+".0.") {
 			signed.hasCASignature, signed.caTimestamp = true, timestamp
 		}
 	}

@@ -40,9 +40,27 @@ func (c *checker) openLogs(ctx context.Context) error {
 	if len(c.config.Readers) == 0 || len(c.config.Mirrors) == 0 {
 		return errors.New("name the servers with --endpoints, or with --reader and --mirror")
 	}
+	for index, ca := range c.keys.cas {
+		readers := c.config.Readers
+		if index > 0 {
+			readers = strings.FieldsFunc(c.config.FurtherReaders[strings.TrimPrefix(ca.name, enterpriseName)], func(r rune) bool { return r == ',' })
+		}
+		if len(readers) == 0 {
+			continue
+		}
+		if err := c.openLogsOfCA(ctx, uint16(index*logNumberStride), readers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openLogsOfCA opens the logs whose numbers in the checker follow base.
+func (c *checker) openLogsOfCA(ctx context.Context, base uint16, readers []string) error {
 	var firstError error
-	for number, isUsed := uint16(1), false; number <= trustedLogCount || isUsed; number++ {
-		log, err := c.newFinalLog(number)
+	earlierCount := len(c.logs)
+	for number, isUsed := base+1, false; number <= base+trustedLogCount || isUsed; number++ {
+		log, err := c.newFinalLog(number, readers)
 		if err != nil {
 			return err
 		}
@@ -55,13 +73,13 @@ func (c *checker) openLogs(ctx context.Context) error {
 			c.fetchLandmarks(ctx, log)
 		}
 	}
-	if len(c.logs) == 0 {
+	if len(c.logs) == earlierCount {
 		return fmt.Errorf("no reader or mirror serves a valid checkpoint: %w", firstError)
 	}
 	return nil
 }
 
-func (c *checker) newFinalLog(number uint16) (*finalLog, error) {
+func (c *checker) newFinalLog(number uint16, readers []string) (*finalLog, error) {
 	log := &finalLog{
 		number: number, origin: c.keys.formatOrigin(number),
 		summary: &LogSummary{MirrorSizes: map[string]int64{}},
@@ -72,8 +90,8 @@ func (c *checker) newFinalLog(number uint16) (*finalLog, error) {
 		source, err := newSource(strings.TrimSuffix(prefix, "/")+"/"+name, mirrorName, client)
 		log.sources, errs = append(log.sources, source), append(errs, err)
 	}
-	for _, prefix := range c.config.Readers {
-		addSource(prefix, fmt.Sprint(number), "")
+	for _, prefix := range readers {
+		addSource(prefix, fmt.Sprint(number%logNumberStride), "")
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.config.Mirrors)) {
 		addSource(c.config.Mirrors[name], fmt.Sprintf("%x", sha256.Sum256([]byte(log.origin))), name)

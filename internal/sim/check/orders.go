@@ -73,7 +73,7 @@ func (p *partition) checkOrder(order *history.Order) {
 	case history.StepVerify:
 		p.summary.addCase(Certificates, fmt.Errorf("%s rejected the certificate of order %016x", p.name, order.URL))
 	case history.StepDone:
-		state.serial, state.body = serial(order.Serial), order.Body
+		state.serial, state.body = p.keys.renumberSerial(enterpriseName+order.Issuer, serial(order.Serial)), order.Body
 		copy(state.leafHash[:], order.LeafHash)
 		p.usedSubtrees[subtree{p.getOrigin(state.serial.logNumber()), int64(order.SubtreeStart), int64(order.SubtreeEnd)}]++
 	}
@@ -159,14 +159,15 @@ func (p *partition) applyOrderRead(state *orderState, read *history.OrderRead) e
 	if state.mustFail && status != statusPending && status != statusInvalid {
 		p.summary.addViolation(Validation, "%s: order %016x is %v despite a wrong challenge response", p.name, read.URL, status)
 	}
+	readSerial := p.keys.renumberSerial(enterpriseName+read.Issuer, serial(read.Serial))
 	if read.Body != 0 && state.body != 0 {
 		var err error
-		if read.Body != state.body || serial(read.Serial) != state.serial {
-			err = fmt.Errorf("%s: order %016x gave serial %v with digest %016x, then %v with %016x", p.name, read.URL, state.serial, state.body, serial(read.Serial), read.Body)
+		if read.Body != state.body || readSerial != state.serial {
+			err = fmt.Errorf("%s: order %016x gave serial %v with digest %016x, then %v with %016x", p.name, read.URL, state.serial, state.body, readSerial, read.Body)
 		}
 		p.summary.addCase(StableDownload, err)
 	} else if read.Body != 0 {
-		state.serial, state.body = serial(read.Serial), read.Body
+		state.serial, state.body = readSerial, read.Body
 	}
 	// Overlapping reads may be answered in either order, but no order has both final statuses.
 	if status < state.status && read.Call.Start > state.statusTime || status != state.status && min(status, state.status) == statusValid {

@@ -57,7 +57,7 @@ func (f *Finding) addViolation(count int64, format string, arguments ...any) {
 
 func newSummary(keys *keySet) *Summary {
 	return &Summary{
-		Version: summaryVersion, Quorum: keys.quorum, MirrorCount: len(keys.cosigners) - 1,
+		Version: summaryVersion, Quorum: keys.quorum, MirrorCount: len(keys.cosigners) - len(keys.cas),
 		Logs: map[uint16]*LogSummary{}, Findings: map[Promise]*Finding{},
 	}
 }

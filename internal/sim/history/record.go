@@ -106,6 +106,8 @@ type Order struct {
 
 	// The remaining fields describe the received certificate, and are set at StepDone.
 	Serial uint64
+	// Issuer is the ID of the CA in dotted form, or empty for the first CA of the trust file.
+	Issuer string
 	// LeafHash is the first 16 bytes of the Merkle leaf hash of the entry that the certificate implies.
 	LeafHash                 []byte
 	SubtreeStart, SubtreeEnd uint64
@@ -132,8 +134,9 @@ type OrderRead struct {
 	Call Call
 	// OrderStatus is the order's status, or empty if the read failed.
 	OrderStatus string
-	// Serial and Body are as in Order, and zero if no certificate was downloaded.
+	// Serial, Issuer and Body are as in Order, and zero if no certificate was downloaded.
 	Serial uint64
+	Issuer string
 	Body   Digest
 }
 

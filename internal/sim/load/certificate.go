@@ -84,6 +84,7 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 	record := &order.record
 	record.Step, record.Serial, record.LeafHash = history.StepDone, uint64(result.Serial), bytes.Clone(result.LeafHash[:16])
 	if g.config.History != nil {
+		record.Issuer = g.checker.formatIssuer(result)
 		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, computeBodyDigest(order, body)
 	}
 	g.recordCertificate(body, result)
@@ -91,6 +92,14 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 		g.config.SaveCertificate(body)
 	}
 	return nil
+}
+
+// formatIssuer returns history.Order.Issuer.
+func (c *certificateChecker) formatIssuer(result *verify.Result) string {
+	if result.Issuer == c.standalone.Policy().CA().ID {
+		return ""
+	}
+	return result.Issuer.String()
 }
 
 // computeBodyDigest returns the digest that a later download by a pooled client must have. The CA certificate follows

@@ -129,7 +129,7 @@ func (g *Generator) rereadOrder(ctx context.Context, s *subscriber, order acknow
 		if download, err = s.DownloadCertificate(ctx, order.account, state.Certificate, acme.MediaTypeChain); err == nil {
 			read.Body = history.ComputeDigest(download.PEM)
 			if result, err := verifyCertificate(g.checker.standalone, download.PEM); err == nil {
-				read.Serial = uint64(result.Serial)
+				read.Serial, read.Issuer = uint64(result.Serial), g.checker.formatIssuer(result)
 			} else {
 				g.recordRejection(download.PEM, false)
 			}

@@ -13,9 +13,10 @@ function createVerdict(severity, state, detail) {
   return createElement("p", { class: "verdict" }, createBadge(severity, capitalizeText(state)), capitalizeText(detail));
 }
 
-function createFields({ serial, log, index, entry = {} }) {
+function createFields({ ca_id: caID, serial, log, index, entry = {} }) {
   const fields = [
-    ["Names", entry.names?.join(", ")], ["Serial number", serial], ["Position", `log ${log}, index ${formatCount(index)}`],
+    ["Names", entry.names?.join(", ")], ["Serial number", serial], ["Issuer", `CA ${caID}`],
+    ["Position", `log ${log}, index ${formatCount(index)}`],
     ["Not before", entry.not_before], ["Not after", entry.not_after], ["Key", entry.key_algorithm],
   ];
   return createElement("dl", { class: "fields" }, ...fields.filter(([, value]) => value).map(([label, value]) =>
@@ -86,7 +87,7 @@ form.addEventListener("submit", async (event) => {
   query.select(); // The next paste replaces this input.
   try {
     checkQuery(query.value);
-    const result = await fetchJSON("api/lookup", { method: "POST", body: query.value });
+    const result = await fetchJSON(`api/lookup${location.search}`, { method: "POST", body: query.value });
     if (submitted === generation) showResult(result);
   } catch (error) {
     if (submitted === generation) output.replaceChildren(createVerdict("bad", "error", error.message));

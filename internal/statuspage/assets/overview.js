@@ -13,8 +13,9 @@ const healthSeverities = { healthy: "good", degraded: "warning", "not issuing": 
 const getElement = (id) => document.getElementById(id);
 
 // A deposed leader may not know it yet, so the highest term wins.
-function findSequencerLeader(nodes) {
-  return nodes.filter((node) => node.role === "sequencer" && node.leader).sort((a, b) => b.details.term - a.details.term)[0];
+function findSequencerLeader({ nodes, ca_id: caID }) {
+  return nodes.filter((node) => node.role === "sequencer" && node.leader && (node.ca_id ?? caID) === caID)
+    .sort((a, b) => b.details.term - a.details.term)[0];
 }
 
 function groupNodes(nodes) {
@@ -89,10 +90,11 @@ function showNodes(nodes) {
 }
 
 function showOverview(overview) {
-  const leader = findSequencerLeader(overview.nodes);
+  const leader = findSequencerLeader(overview);
   const mirrors = leader?.details.mirrors ?? [];
   showHealth(healthSeverities[overview.health], overview.health, overview.problems);
-  updateChildren(getElement("identity"), `CA ${overview.ca_id} · seen from ${overview.node_name} at ${formatClock(overview.time)}`);
+  updateChildren(getElement("identity"), `CA ${overview.ca_id} · seen from ${overview.node_name} at ${formatClock(overview.time)}`,
+    ...overview.active_cas.filter((id) => id !== overview.ca_id).flatMap((id) => [" · ", createElement("a", { href: `?ca=${id}` }, `CA ${id}`)]));
   showFigures(overview, leader?.details);
   showPlots(overview);
   showMirrors(leader?.details, mirrors);
@@ -112,7 +114,7 @@ let ageTimer;
 async function refreshOverview() {
   const startTime = performance.now();
   try {
-    latestOverview = await fetchJSON("api/overview");
+    latestOverview = await fetchJSON(`api/overview${location.search}`);
     clearTimeout(ageTimer);
     ageTimer = setTimeout(showOutdated, maxAgeMilliseconds, "Outdated", `has sent nothing since ${formatClock(latestOverview.time)}`);
     document.body.classList.remove("stale");

@@ -1,0 +1,149 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+const caLifetime = 10 * 365 * 24 * time.Hour
+
+// getCertificateFile returns the name of the CA's certificate, at the top of the output directory and on each mirror.
+func getCertificateFile(ca config.ListedCA) string {
+	if ca.Index == 0 {
+		return CACertificateFile
+	}
+	return fmt.Sprintf("ca-%d.pem", ca.Index+1)
+}
+
+// getReserveKeyPath returns where the key of a reserve CA waits for its activation.
+func getReserveKeyPath(ca config.ListedCA) string {
+	return filepath.Join(filepath.Dir(RecordFile), ca.FormatName("reserve"), signingKeyFile)
+}
+
+// addCAs creates the key and the certificate of each CA that previous lacks, gives each new sequencer replica the key of its CA,
+// and sets the CAs of p.trust. previous is nil for a new cluster.
+func (p *provisioner) addCAs(previous *config.Cluster) error {
+	var trusted []verify.FurtherCA
+	p.caCertificates = make(map[int]string)
+	for _, ca := range p.cluster.ListCAs() {
+		var err error
+		switch isNew := previous == nil || ca.Index > len(previous.FurtherCAs); {
+		case isNew && ca.State == config.CARetired:
+			err = fmt.Errorf(`CA %v is new, so its state cannot be "retired"`, ca.ID)
+		case isNew:
+			err = p.createCA(ca)
+		default:
+			err = p.updateCA(ca, previous.GetCA(ca.Index))
+		}
+		if err != nil {
+			return err
+		}
+		if ca.State != config.CARetired {
+			trusted = append(trusted, verify.FurtherCA{Certificate: p.caCertificates[ca.Index], IsReserve: ca.State == config.CAReserve})
+		}
+	}
+	// The first CA of the trust file stays until it retires, because --log-url and a monitor's state belong to it.
+	first := slices.IndexFunc(trusted, func(ca verify.FurtherCA) bool { return ca.Certificate == p.trust.CACertificate })
+	if first < 0 {
+		first = slices.IndexFunc(trusted, func(ca verify.FurtherCA) bool { return !ca.IsReserve })
+	}
+	p.trust.CACertificate = trusted[first].Certificate
+	p.trust.FurtherCAs = slices.Delete(trusted, first, first+1)
+	_, err := verify.NewPolicy(p.trust)
+	return err
+}
+
+func (p *provisioner) createCA(ca config.ListedCA) error {
+	content, publicKey, err := prepareSigningKey(p.cluster.CA.SignatureScheme, ca.ID.TrustAnchorID, ca.KeyFile)
+	if err != nil {
+		return err
+	}
+	if ca.State == config.CAReserve {
+		p.addSecret(getReserveKeyPath(ca), content)
+	}
+	for _, member := range ca.ListReplicas() {
+		p.addSecret(filepath.Join(member.Name, signingKeyFile), content)
+	}
+	now := time.Now().Truncate(time.Second)
+	der, err := mtc.CreateCACertificate(mtc.CA{
+		ID: ca.ID.TrustAnchorID, PublicKey: publicKey, PrefixURLs: []string{ca.Log.URL},
+		NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(caLifetime),
+	})
+	p.caCertificates[ca.Index] = string(encodeCertificate(der))
+	p.addPublic(getCertificateFile(ca), encodeCertificate(der))
+	return err
+}
+
+// updateCA takes the certificate of a CA that was not retired before from the trust file, and copies its key to its new replicas.
+func (p *provisioner) updateCA(ca, before config.ListedCA) error {
+	if before.State == config.CARetired {
+		certificate, err := os.ReadFile(p.getPath(getCertificateFile(ca)))
+		p.caCertificates[ca.Index] = string(certificate)
+		return err
+	}
+	policy, err := verify.NewPolicy(p.trust)
+	if err != nil {
+		return err
+	}
+	if policy = policy.FindCA(ca.ID.TrustAnchorID); policy == nil {
+		return fmt.Errorf("%s lacks CA %v", p.getPath(TrustFile), ca.ID)
+	}
+	p.caCertificates[ca.Index] = policy.CACertificate()
+	expectedKey, err := config.NewPublicKey(policy.CA().PublicKey)
+	if ca.Index == 0 && ca.State == config.CARetired {
+		p.cluster.CA.PublicKey = expectedKey
+	}
+	source := getReserveKeyPath(ca)
+	if before.State == config.CAActive {
+		source = filepath.Join(before.ListReplicas()[0].Name, signingKeyFile)
+	}
+	replicas := ca.ListReplicas()
+	for _, member := range replicas[min(len(before.ListReplicas()), len(replicas)):] {
+		publicKey, err := p.createSigningKey(ca.ID, p.getPath(source), member)
+		if err != nil {
+			return fmt.Errorf("%s needs a copy of the CA key: %w", member.Name, err)
+		}
+		if actualKey, _ := config.NewPublicKey(publicKey); actualKey != expectedKey { // An error gives an empty key.
+			return fmt.Errorf("%s is not the key of CA %v", p.getPath(source), ca.ID)
+		}
+	}
+	return err
+}
+
+// updateSequencerTrust gives the trust file of a sequencer replica the current CAs, and keeps its mirrors.
+func (p *provisioner) updateSequencerTrust(member config.Member) error {
+	path := filepath.Join(member.Name, TrustFile)
+	trust, err := verify.LoadTrust(p.getPath(path))
+	if errors.Is(err, fs.ErrNotExist) { // The operator has moved the directory to its machine.
+		return p.addTrust(member.Name)
+	} else if err != nil {
+		return err
+	}
+	trust.CACertificate, trust.FurtherCAs = p.trust.CACertificate, p.trust.FurtherCAs
+	text, err := trust.Marshal()
+	p.addPublic(path, text)
+	return err
+}
+
+// listMirroredCAs returns the CAs that the operator's mirrors accept. They keep serving the logs of a retired one.
+func listMirroredCAs(cluster *config.Cluster) []config.ListedCA {
+	return slices.DeleteFunc(cluster.ListCAs(), func(ca config.ListedCA) bool { return ca.State == config.CAReserve })
+}
+
+// addMirroredCertificates gives a mirror the certificates of the CAs that previous, which may be nil, does not mirror.
+func (p *provisioner) addMirroredCertificates(member config.Member, previous *config.Cluster) {
+	for _, ca := range listMirroredCAs(p.cluster) {
+		if previous == nil || ca.Index > len(previous.FurtherCAs) || previous.GetCA(ca.Index).State == config.CAReserve {
+			p.addPublic(filepath.Join(member.Name, getCertificateFile(ca)), []byte(p.caCertificates[ca.Index]))
+		}
+	}
+}

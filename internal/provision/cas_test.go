@@ -1,0 +1,132 @@
+package provision
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+// loadWithSecondCA returns the example cluster with a second CA on the hosts of the first.
+func loadWithSecondCA(t *testing.T, state config.CAState) *config.Cluster {
+	cluster := loadExample(t)
+	shiftPorts := func(machines []config.Machine) (shifted []config.Machine) {
+		for _, machine := range machines {
+			shifted = append(shifted, config.Machine{Address: fmt.Sprint(machine.GetHost(), ":7777")})
+		}
+		return shifted
+	}
+	cluster.FurtherCAs = []config.FurtherCA{{
+		ID: config.ID{TrustAnchorID: testutil.Must(mtc.ParseTrustAnchorID("32473.3"))}, State: state, Log: config.Log{URL: "http://log-2.example.com"},
+		Sequencer: config.FurtherSequencer{Replicas: shiftPorts(cluster.Sequencer.Replicas[:3])}, Readers: shiftPorts(cluster.Readers),
+	}}
+	if cluster.Storage.SafeToPruneBefore = map[string]uint64{"32473.1": 0}; state == config.CAActive {
+		cluster.Storage.SafeToPruneBefore["32473.3"] = 0
+	}
+	testutil.RequireNoError(t, cluster.Check())
+	return cluster
+}
+
+func TestEachCAKeyReachesOnlyItsOwnActiveReplicas(t *testing.T) {
+	directory := createCluster(t, loadWithSecondCA(t, config.CAReserve))
+	key := testutil.ReadTree(t, directory)["provisioning/ca-2-reserve/signing.key"]
+	requireState := func(expectedTrust string, expectedHolders ...string) {
+		t.Helper()
+		var holders, trusted []string
+		for path, content := range testutil.ReadTree(t, directory) {
+			if content == key {
+				holders = append(holders, filepath.Dir(path))
+			}
+		}
+		for _, name := range []string{".", "frontend-1"} {
+			trusted = nil
+			for _, ca := range testutil.Must(verify.NewPolicy(testutil.Must(verify.LoadTrust(filepath.Join(directory, name, TrustFile))))).ListCAs() {
+				trusted = append(trusted, fmt.Sprint(ca.CA().ID, " ", ca.IsReserve()))
+			}
+			if actual := strings.Join(trusted, ", "); actual != expectedTrust {
+				t.Errorf("the trust file in %s has %q, expected %q", name, actual, expectedTrust)
+			}
+		}
+		if slices.Sort(holders); !slices.Equal(holders, expectedHolders) {
+			t.Errorf("the second key is in %q, expected %q", holders, expectedHolders)
+		}
+	}
+	requireState("32473.1 false, 32473.3 true", "provisioning/ca-2-reserve")
+
+	// The operator's own entries of a mirror outlast the activation.
+	mirrorFile := filepath.Join(directory, "mirror-1", NodeFile)
+	mirror := testutil.Must(config.LoadNodeFile(mirrorFile))
+	mirror.Mirror.CAs[0].CertificateFile = CACertificateFile
+	mirror.Mirror.CAs = append(mirror.Mirror.CAs, config.MirroredCA{CertificateFile: "other.pem", URLs: []string{"http://other.example.com"}})
+	mirror.Storage.SafeToPruneBefore = map[string]uint64{"32473.1": 7, "32473.9": 9}
+	testutil.RequireNoError(t, os.WriteFile(mirrorFile, testutil.Must(mirror.Marshal()), 0o644))
+	testutil.Must(Update(loadWithSecondCA(t, config.CAActive), directory))
+	holders := []string{"ca-2-sequencer-1", "ca-2-sequencer-2", "ca-2-sequencer-3", "provisioning/ca-2-reserve"}
+	requireState("32473.1 false, 32473.3 false", holders...)
+
+	cluster := loadWithSecondCA(t, config.CAActive)
+	cluster.CA.State = config.CARetired
+	testutil.Must(Update(cluster, directory))
+	requireState("32473.3 false", holders...)
+	var entries []string
+	mirror = testutil.Must(config.LoadNodeFile(mirrorFile))
+	for _, ca := range mirror.Mirror.CAs {
+		entries = append(entries, fmt.Sprint(filepath.Base(ca.CertificateFile), " ", ca.Frozen))
+	}
+	if expected := []string{"ca.pem true", "other.pem false", "ca-2.pem false"}; !slices.Equal(entries, expected) {
+		t.Errorf("the mirror has the CAs %q, expected %q", entries, expected)
+	}
+	if expected := map[string]uint64{"32473.1": 7, "32473.3": 0, "32473.9": 9}; !maps.Equal(mirror.Storage.SafeToPruneBefore, expected) {
+		t.Errorf("the mirror has the pruning limits %v, expected %v", mirror.Storage.SafeToPruneBefore, expected)
+	}
+}
+
+func TestInvalidChangeOfTheCAsWritesNothing(t *testing.T) {
+	directory := createCluster(t, loadWithSecondCA(t, config.CAReserve))
+	firstKeyFile := filepath.Join(directory, "sequencer-1", signingKeyFile)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "provisioning/ca-2-reserve", signingKeyFile), testutil.Must(os.ReadFile(firstKeyFile)), 0o600))
+	addThirdCA := func(c *config.Cluster) *config.FurtherCA {
+		id := config.ID{TrustAnchorID: testutil.Must(mtc.ParseTrustAnchorID("32473.4"))}
+		c.FurtherCAs = append(c.FurtherCAs, config.FurtherCA{ID: id, State: config.CAReserve, Log: config.Log{URL: "http://log-3.example.com"}})
+		return &c.FurtherCAs[1]
+	}
+	before := testutil.ReadTree(t, directory)
+	for expected, edit := range map[string]func(*config.Cluster){
+		"only append to further_cas":   func(c *config.Cluster) { c.FurtherCAs = nil },
+		"expected 32473.3; only":       func(c *config.Cluster) { c.FurtherCAs[0].ID = addThirdCA(loadWithSecondCA(t, config.CAReserve)).ID },
+		"earlier certificates name":    func(c *config.Cluster) { c.FurtherCAs[0].Log.URL += "/moved" },
+		"is not the key of CA 32473.3": func(c *config.Cluster) { c.FurtherCAs[0].State = config.CAActive },
+		"because no other CA is":       func(c *config.Cluster) { c.CA.State = config.CARetired },
+		"further_cas[2].state":         func(c *config.Cluster) { addThirdCA(c).State = "" },
+		"a new key is a new CA":        func(c *config.Cluster) { addThirdCA(c).ID = c.CA.ID },
+		"URLs that CA 32473.1":         func(c *config.Cluster) { addThirdCA(c).Log = c.Log },
+		"repeats the ID or key":        func(c *config.Cluster) { addThirdCA(c).KeyFile = firstKeyFile },
+		"further_cas[2].readers":       func(c *config.Cluster) { addThirdCA(c).State = config.CAActive },
+		"further_cas[2].log.url":       func(c *config.Cluster) { addThirdCA(c).Log.URL = "ftp://log-3.example.com" },
+		`cannot be "retired"`:          func(c *config.Cluster) { addThirdCA(c).State = config.CARetired },
+	} {
+		cluster := loadWithSecondCA(t, config.CAReserve)
+		edit(cluster)
+		err := cluster.Check()
+		if err == nil {
+			_, err = Update(cluster, directory)
+		}
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected it to contain %q", err, expected)
+		}
+		if !maps.Equal(testutil.ReadTree(t, directory), before) {
+			t.Fatalf("the change that was rejected with %q modified the directory", expected)
+		}
+	}
+	if err := loadWithSecondCA(t, config.CAReserve).CheckSuccessor(loadWithSecondCA(t, config.CAActive)); err == nil || !strings.Contains(err.Error(), "set-shares") {
+		t.Errorf("the return of an active CA to the reserve gives the error %v", err)
+	}
+}
