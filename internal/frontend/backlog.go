@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/routing"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -70,7 +72,7 @@ func (f *Frontend) getStallTime(state *shardapi.OrderState) time.Duration {
 	if state.Finalization.Stage != shardapi.FinalizationSequenced || state.Serial != 0 {
 		return 0
 	}
-	return f.settings.Load().routes[state.Order.ID.Shard()].GetBacklog().StallTime
+	return f.settings.Load().routes[state.Order.ID.Shard()].GetBacklog(state.GetCAIndex()).StallTime
 }
 
 // selectPollPeriod returns the seconds between two polls of the order of state, or 0 if its polls are held.
@@ -96,7 +98,7 @@ func (f *Frontend) holdPoll(e *exchange, state *shardapi.OrderState) *shardapi.O
 // waitForBacklog reports false if the backlog with the entry of state has stalled, and does not advance within the hold time of e.
 // That wait costs the shard nothing, unlike one in GetOrder.
 func (f *Frontend) waitForBacklog(e *exchange, state *shardapi.OrderState) bool {
-	return f.getStallTime(state) < routing.MinStallTime || f.settings.Load().routes[state.Order.ID.Shard()].WaitForBacklog(e.getHoldTime())
+	return f.getStallTime(state) < routing.MinStallTime || f.settings.Load().routes[state.Order.ID.Shard()].WaitForBacklog(state.GetCAIndex(), e.getHoldTime())
 }
 
 // schedulePoll returns the Retry-After, in seconds, of an order whose status is processing.
@@ -112,10 +114,31 @@ func (f *Frontend) schedulePoll(state *shardapi.OrderState) int {
 	return int(seconds)
 }
 
-// isBacklogFull reports whether every shard would reject a new order.
+// isBacklogFull reports whether a new order would be rejected whatever its shard and CA.
 func (f *Frontend) isBacklogFull() bool {
-	settings := f.settings.Load()
-	return !slices.ContainsFunc(settings.routes[:settings.OrderShardCount], func(route *routing.Route) bool { return !route.GetBacklog().IsFull })
+	settings, hasFullBacklog := f.settings.Load(), false
+	for caIndex := range settings.issuers {
+		if settings.issuers[caIndex].share == 0 {
+			continue
+		}
+		if slices.ContainsFunc(settings.routes[:settings.OrderShardCount], func(route *routing.Route) bool { return !route.GetBacklog(caIndex).IsFull }) {
+			return false
+		}
+		hasFullBacklog = true
+	}
+	return hasFullBacklog
+}
+
+// checkIssuer rejects an order that its CA cannot take. A shard does that by itself only if it applies to every CA.
+func (f *Frontend) checkIssuer(settings *activeSettings, order *shardapi.Order) error {
+	if len(settings.issuers) == 1 {
+		return nil
+	}
+	ca, err := f.selectIssuer(settings, order.Identifiers[0])
+	if err == nil && settings.routes[order.ID.Shard()].GetBacklog(ca.index).IsFull {
+		return fmt.Errorf("%w: the backlog of CA %v is full", rpc.ErrOverloaded, ca.ID)
+	}
+	return err
 }
 
 // rejectForFullBacklog allocates nothing, like refuseOverloaded.

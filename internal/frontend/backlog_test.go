@@ -3,6 +3,7 @@ package frontend
 import (
 	"crypto/x509"
 	"encoding/json/v2"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -33,7 +34,7 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 			if frontend := started.Load(); frontend != nil && frontend.heldPollCount.Load() > heldCount {
 				backlog.StallTime = 0
 			}
-			return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))}, Backlog: backlog}
+			return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))}, Backlogs: []shardapi.Backlog{backlog}}
 		})
 		answerWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
 			state := &shardapi.OrderState{Order: shardapi.Order{ID: r.ID}, Finalization: shardapi.Finalization{Stage: shardapi.FinalizationSequenced}}
@@ -50,8 +51,8 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 	testutil.RequireNoError(t, frontend.Reload(settings))
 	testutil.WaitUntil(t, time.Minute, func() error {
 		for index, route := range frontend.settings.Load().routes {
-			if route.GetBacklog() != backlogs[index] {
-				return fmt.Errorf("the backlog of shard %d is %+v, expected %+v", index, route.GetBacklog(), backlogs[index])
+			if route.GetBacklog(0) != backlogs[index] {
+				return fmt.Errorf("the backlog of shard %d is %+v, expected %+v", index, route.GetBacklog(0), backlogs[index])
 			}
 		}
 		return nil
@@ -150,5 +151,21 @@ func TestFullBacklogRejectsNewOrdersBeforeAuthentication(t *testing.T) {
 			t.Errorf("with the backlogs %+v, newOrder has status %d and Retry-After %d, expected %d", backlogs, response.Status, response.RetryAfterSeconds, expected)
 		}
 		decodeOrderStatus(t, post(newOrderPath(), ""))
+	}
+}
+
+func TestFullBacklogRejectsOnlyTheOrdersOfItsCA(t *testing.T) {
+	t.Parallel()
+	frontend, _ := startBacklogFrontend(t, 0, shardapi.Backlog{StallTime: time.Hour, IsFull: true})
+	settings := frontend.settings.Load().Settings
+	addFurtherCAs(&settings)
+	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: firstCAID.String(), Count: 50}, {Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: 50}}
+	testutil.RequireNoError(t, errors.Join(frontend.Reload(settings), frontend.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules})))
+	for index := range 20 {
+		order := &shardapi.Order{Identifiers: []acme.Identifier{{Value: fmt.Sprint("site", index, ".test")}}}
+		ca := testutil.Must(frontend.selectIssuer(frontend.settings.Load(), order.Identifiers[0]))
+		if err := frontend.checkIssuer(frontend.settings.Load(), order); errors.Is(err, rpc.ErrOverloaded) != (ca.ID == firstCAID) || frontend.isBacklogFull() {
+			t.Errorf("an order for CA %v gives the error %v, or all orders are rejected", ca.ID, err)
+		}
 	}
 }

@@ -114,7 +114,7 @@ func (f *Frontend) findCertificateIssuer(id mtc.TrustAnchorID, certificateName s
 
 // findOrderIssuer returns the active CA that has certified the entry of state.
 func (f *Frontend) findOrderIssuer(state *shardapi.OrderState) (*issuer, error) {
-	issuers, index := f.settings.Load().issuers, shardapi.GetCAIndex(state.Finalization.Position.Epoch)
+	issuers, index := f.settings.Load().issuers, state.GetCAIndex()
 	switch {
 	case index < len(issuers) && issuers[index].isActive():
 		return &issuers[index], nil

@@ -37,6 +37,9 @@ func (f *Frontend) createOrder(e *exchange) error {
 	createdAt := f.config.Clock.Now().Add(-time.Since(e.startTime)) // The wait for admission counts as latency.
 	shard, working := settings.quota.SelectShard(shardapi.PlaceByName(identifiers[0]), settings.OrderShardCount)
 	order.ID, order.IsDiverted, order.WorkingShards = shardapi.NewOrderID(shard, createdAt), working != nil, working
+	if err := f.checkIssuer(settings, &order); err != nil {
+		return err
+	}
 	rand.Read(order.TokenSeed[:])
 	reply, err := f.storeNewOrder(e, &order)
 	if err != nil {

@@ -233,7 +233,7 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 	s.proposeTimed(state.CommandFinalizeOrder, command, done, func(l *leader) (shardapi.OrderID, error) {
 		err := l.checkIssuance(request)
 		if err == nil {
-			err = cmp.Or(s.checkSequenceNumbers(), l.admitFinalization(), s.checkLease(request.LeaseEnd))
+			err = cmp.Or(s.checkSequenceNumbers(), l.admitFinalization(request.CAIndex), s.checkLease(request.LeaseEnd))
 		}
 		if err == nil {
 			err = s.reportReadError(s.state.FailIfOverridden(s.replica.BufferedState(), command, s.replica.GetOverrideID()))

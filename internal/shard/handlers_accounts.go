@@ -108,7 +108,7 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 	id, result := request.ID, &shardapi.AccountReply{RuleVersion: s.state.GetMetadata().RuleVersion}
 	if request.WithDiversions {
 		result.Diversions = s.state.ListDiversions()
-		result.Backlog = s.leader.describeBacklog()
+		result.Backlogs = s.leader.describeBacklogs()
 		result.HasOrdersPlacedByAccount = s.state.HasOrdersPlacedByAccount()
 		if s.state.GetMetadata().ExpiryClock != 0 {
 			result.OrderAgeSeconds = s.state.GetMetadata().Time - s.state.GetMetadata().FirstOrderTime

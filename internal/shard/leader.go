@@ -9,19 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// The backlog is the finalized entries that await certification. It is only on disk, and keeps growing while the sequencer or the
-// mirrors are unavailable. New orders are refused first, so that accepted ones can still be finalized.
 const (
-	// orderBacklogLimit is a minute of 50,000 orders a second.
-	orderBacklogLimit = 3_000_000
-	backlogLimit      = 4_000_000
-	// Few clients wait for longer than maxBacklogAge, so a backlog that is older would mostly delay the orders after the outage.
-	// It may still hold oldBacklogLimit entries, which the log certifies in a fraction of a second.
-	maxBacklogAge   = 75 * time.Second
-	oldBacklogLimit = 10_000
-
-	// backlogMarkInterval is the resolution of the backlog's age.
-	backlogMarkInterval = 250 * time.Millisecond
 	waiterCheckInterval = 100 * time.Millisecond
 	maxWaiterCount      = 1 << 17
 )
@@ -39,23 +27,12 @@ type leader struct {
 	stampTime, proposedTime time.Time
 	isStartingEra           bool
 
-	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
-	backlogMarks []backlogMark
-	// progressTime is when the backlog last shrank.
-	progressTime time.Duration
-
 	// proposedStarts holds the starts of validations that are proposed and not yet applied.
 	proposedStarts map[shardapi.AuthorizationID]shardapi.Validation
 	claimGroups    map[shardapi.Thumbprint]*claimGroup
 
 	waiters         []waiter
 	checkingWaiters bool // a call of releaseWaiters is scheduled
-}
-
-// backlogMark says that the entries below finalizedCount were finalized soon after time.
-type backlogMark struct {
-	finalizedCount uint64
-	time           time.Duration
 }
 
 // waiter is a reply that is held until an entry is certified.
@@ -97,69 +74,6 @@ func (l *leader) after(delay time.Duration, callback func()) {
 	} else {
 		l.loop.After(delay, guarded)
 	}
-}
-
-// handleBacklogGrowth is called when the backlog may have grown.
-func (l *leader) handleBacklogGrowth() {
-	finalized, certified := l.state.CountEntries()
-	l.metrics.backlog.Set(float64(finalized - certified))
-	if finalized == certified {
-		return
-	}
-	now := l.loop.Monotonic()
-	switch last := len(l.backlogMarks) - 1; {
-	case last >= 0 && (now-l.backlogMarks[last].time < backlogMarkInterval || l.backlogMarks[last].finalizedCount == finalized):
-		l.backlogMarks[last].finalizedCount = finalized
-	default:
-		l.backlogMarks = append(l.backlogMarks, backlogMark{finalized, now})
-	}
-	for caIndex := range l.config.Sequencers {
-		if caIndex == len(l.submitters) {
-			l.submitters = append(l.submitters, &submitter{leader: l, caIndex: caIndex, maxByteCount: maxRunBytes})
-		}
-		l.submitters[caIndex].resume()
-	}
-}
-
-// handleBacklogDecrease is called when the backlog has shrunk.
-func (l *leader) handleBacklogDecrease() {
-	finalized, certified := l.state.CountEntries()
-	l.metrics.backlog.Set(float64(finalized - certified))
-	l.backlogMarks = slices.DeleteFunc(l.backlogMarks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
-	l.progressTime = l.loop.Monotonic()
-	l.releaseWaiters()
-}
-
-// getOrderLimit returns the size of the backlog from which new orders are refused.
-func (l *leader) getOrderLimit() uint64 {
-	if len(l.backlogMarks) > 0 && l.loop.Monotonic()-l.backlogMarks[0].time > maxBacklogAge {
-		return oldBacklogLimit
-	}
-	return orderBacklogLimit
-}
-
-// describeBacklog accepts a nil l.
-func (l *leader) describeBacklog() shardapi.Backlog {
-	if l == nil || len(l.backlogMarks) == 0 {
-		return shardapi.Backlog{}
-	}
-	finalized, certified := l.state.CountEntries()
-	return shardapi.Backlog{
-		StallTime: l.loop.Monotonic() - max(l.backlogMarks[0].time, l.progressTime),
-		IsFull:    finalized-certified >= l.getOrderLimit(),
-	}
-}
-
-func (l *leader) admitOrder() error { return l.checkBacklog(l.getOrderLimit()) }
-
-func (l *leader) admitFinalization() error { return l.checkBacklog(backlogLimit) }
-
-func (l *leader) checkBacklog(limit uint64) error {
-	if finalized, certified := l.state.CountEntries(); finalized-certified >= limit {
-		l.metrics.shed.Inc()
-		return fmt.Errorf("%w: %d entries await certification", rpc.ErrOverloaded, finalized-certified)
-	}
-	return nil
 }
 
 func (l *leader) addWaiter(added waiter) {

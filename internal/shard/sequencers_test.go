@@ -98,3 +98,18 @@ func TestHistoryCheckCoversEveryCA(t *testing.T) {
 		})
 	}
 }
+
+// The first CA is lost under load, and the operator gives its names to the second.
+func TestFullBacklogOfOneCAStopsNoOtherCA(t *testing.T) {
+	f := newTwoCAFixture(t)
+	f.stalled = true
+	f.createReadyOrder("a.test")
+	f.fillBacklog()
+	f.world.Run(2 * maxBacklogAge)
+	order, _ := f.finalizeForCA("second.test", 1)
+	f.checkStatus(order, acme.StatusValid)
+	reply := call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true})
+	if first := reply.GetBacklog(0); !first.IsFull || first.StallTime < maxBacklogAge || reply.GetBacklog(1) != (shardapi.Backlog{}) {
+		t.Errorf("the backlogs are %+v, expected a full, stalled one and an empty one", reply.Backlogs)
+	}
+}

@@ -355,27 +355,32 @@ func TestOnlyOneLiveOrderReplacesACertificate(t *testing.T) {
 	}
 }
 
-func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
-	f := newFixture(t)
-	accepted := f.createReadyOrder("a.test")
-	f.stalled = true
+// fillBacklog finalizes oldBacklogLimit orders, which reuse an authorization for a.test.
+func (f *fixture) fillBacklog() {
 	finalizedCount := 0
 	for range oldBacklogLimit { // One after the other, they would take most of maxBacklogAge.
 		shardapi.CreateOrder.Go(f.caller, f.newOrderRequest("a.test"), 10*time.Second, func(reply *shardapi.OrderReply, err error) {
-			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(f.T, err)
 			request := f.newFinalizeRequest(&reply.State.Order, shardapi.FinalizationSequenced, "key")
 			shardapi.FinalizeOrder.Go(f.caller, request, 10*time.Second, func(_ *shardapi.OrderReply, err error) {
-				testutil.RequireNoError(t, err)
+				testutil.RequireNoError(f.T, err)
 				finalizedCount++
 			})
 		})
 		f.world.Run(100 * time.Microsecond)
 	}
 	f.world.RunUntil(time.Minute, func() bool { return finalizedCount == oldBacklogLimit })
+}
+
+func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
+	f := newFixture(t)
+	accepted := f.createReadyOrder("a.test")
+	f.stalled = true
+	f.fillBacklog()
 	f.createOrder("young.test")
 	checkBacklog := func(minStallTime, maxStallTime time.Duration, isFull bool) {
 		t.Helper()
-		backlog := call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true}).Backlog
+		backlog := call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true}).GetBacklog(0)
 		if backlog.StallTime < minStallTime || backlog.StallTime > maxStallTime || backlog.IsFull != isFull {
 			t.Fatalf("backlog is %+v, expected a stall of %v to %v and IsFull %t", backlog, minStallTime, maxStallTime, isFull)
 		}

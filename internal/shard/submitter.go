@@ -32,6 +32,7 @@ const (
 type submitter struct {
 	*leader
 	caIndex              int
+	age                  backlogAge
 	submitting, awaiting bool
 	// next is the first entry that the sequencer is not known to have, if hasNext is set.
 	next    shardapi.Position

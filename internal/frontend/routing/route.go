@@ -42,8 +42,8 @@ type Route struct {
 	isProbing atomic.Bool
 	// lastProbe is the last reply to a probe, or nil.
 	lastProbe atomic.Pointer[shardapi.AccountReply]
-	// stallEnd is nil unless lastProbe shows a stall of MinStallTime. The next probe that does not closes it.
-	stallEnd atomic.Pointer[chan struct{}]
+	// An element of stallEnds, by CA, is nil unless lastProbe shows a stall of MinStallTime. The next probe that does not closes it.
+	stallEnds [shardapi.MaxCACount]atomic.Pointer[chan struct{}]
 	// currentReaderRelay is the last result of findRelayAroundStaleReaders, which runs while isSearching is set.
 	currentReaderRelay atomic.Pointer[relay]
 	isSearching        atomic.Bool
@@ -159,26 +159,25 @@ func (r *Route) GetRuleVersion() (version uint64, isKnown bool) {
 	return 0, false
 }
 
-// GetBacklog returns the shard's last AccountReply.Backlog, or the zero value before the first.
-func (r *Route) GetBacklog() shardapi.Backlog {
-	if reply := r.lastProbe.Load(); reply != nil {
-		return reply.Backlog
-	}
-	return shardapi.Backlog{}
+// GetBacklog returns the shard's last backlog for a CA, or the zero value before the first.
+func (r *Route) GetBacklog(caIndex int) shardapi.Backlog {
+	return r.lastProbe.Load().GetBacklog(caIndex)
 }
 
 func (r *Route) recordProbe(reply *shardapi.AccountReply) {
-	if reply.Backlog.StallTime >= MinStallTime {
-		r.stallEnd.CompareAndSwap(nil, new(make(chan struct{})))
-	} else if stallEnd := r.stallEnd.Swap(nil); stallEnd != nil {
-		close(*stallEnd)
+	for caIndex := range r.stallEnds {
+		if reply.GetBacklog(caIndex).StallTime >= MinStallTime {
+			r.stallEnds[caIndex].CompareAndSwap(nil, new(make(chan struct{})))
+		} else if stallEnd := r.stallEnds[caIndex].Swap(nil); stallEnd != nil {
+			close(*stallEnd)
+		}
 	}
 	r.lastProbe.Store(reply)
 }
 
-// WaitForBacklog reports false if the shard's backlog has stalled, and no probe within timeout shows that it advances.
-func (r *Route) WaitForBacklog(timeout time.Duration) bool {
-	stallEnd := r.stallEnd.Load()
+// WaitForBacklog reports false if the shard's backlog for a CA has stalled, and no probe within timeout shows that it advances.
+func (r *Route) WaitForBacklog(caIndex int, timeout time.Duration) bool {
+	stallEnd := r.stallEnds[caIndex].Load()
 	if stallEnd == nil {
 		return true
 	}

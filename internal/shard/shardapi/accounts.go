@@ -59,12 +59,20 @@ type AccountReply struct {
 	HasOrdersPlacedByAccount bool
 	// OrderAgeSeconds is the time since the shard's first order, or 0.
 	OrderAgeSeconds int64
-	Backlog         Backlog
+	Backlogs        []Backlog // by CA
 	// RuleVersion is the shard's RuleList.Version.
 	RuleVersion uint64
 }
 
-// Backlog describes the finalized entries of a shard that await certification.
+// GetBacklog returns the element of Backlogs for a CA, or the zero value. r may be nil.
+func (r *AccountReply) GetBacklog(caIndex int) Backlog {
+	if r == nil || caIndex >= len(r.Backlogs) {
+		return Backlog{}
+	}
+	return r.Backlogs[caIndex]
+}
+
+// Backlog describes the finalized entries of a shard that await certification by one CA.
 type Backlog struct {
 	// StallTime is for how long entries have waited without any being certified.
 	StallTime time.Duration

@@ -227,10 +227,13 @@ func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasOrdersPlacedByAccount)
 	o = msgp.AppendInt64(o, z.OrderAgeSeconds)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendDuration(o, z.Backlog.StallTime)
-	o = msgp.AppendBool(o, z.Backlog.IsFull)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Backlogs)))
+	for za0003 := range z.Backlogs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendDuration(o, z.Backlogs[za0003].StallTime)
+		o = msgp.AppendBool(o, z.Backlogs[za0003].IsFull)
+	}
 	o = msgp.AppendUint64(o, z.RuleVersion)
 	return
 }
@@ -316,31 +319,44 @@ func (z *AccountReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Backlog")
+			err = msgp.WrapError(err, "Backlogs")
 			return
 		}
-		for zb0004 > 0 {
-			z.Backlog.StallTime, bts, err = msgp.ReadDurationBytes(bts)
+		if cap(z.Backlogs) >= int(zb0004) {
+			z.Backlogs = (z.Backlogs)[:zb0004]
+		} else {
+			z.Backlogs = make([]Backlog, zb0004)
+		}
+		for za0003 := range z.Backlogs {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Backlog", "StallTime")
+				err = msgp.WrapError(err, "Backlogs", za0003)
 				return
 			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.Backlog.IsFull, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Backlog", "IsFull")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
+			for zb0005 > 0 {
+				z.Backlogs[za0003].StallTime, bts, err = msgp.ReadDurationBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Backlogs", za0003, "StallTime")
 					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Backlogs[za0003].IsFull, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backlogs", za0003, "IsFull")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
 				}
 			}
 		}
@@ -379,7 +395,7 @@ func (z *AccountReply) Msgsize() (s int) {
 	for za0001 := range z.Diversions {
 		s += msgp.ArrayHeaderSize + (len(z.Diversions[za0001]) * (msgp.Uint16Size))
 	}
-	s += msgp.BoolSize + msgp.Int64Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Backlogs) * (18 + msgp.DurationSize + msgp.BoolSize)) + msgp.Uint64Size
 	return
 }
 

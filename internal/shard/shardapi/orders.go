@@ -187,6 +187,9 @@ type OrderState struct {
 	Time int64
 }
 
+// GetCAIndex returns the index of the CA of an order in FinalizationSequenced.
+func (s *OrderState) GetCAIndex() int { return GetCAIndex(s.Finalization.Position.Epoch) }
+
 // CurrentStatus returns the status that the shard has committed, which never goes back.
 func (s *OrderState) CurrentStatus() acme.Status { return s.Status(s.GetTime()) }
 

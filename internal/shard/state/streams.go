@@ -62,6 +62,17 @@ func (s *State) CountEntries() (finalized, certified uint64) {
 	return finalized, certified
 }
 
+// CountCAEntries is CountEntries for the streams to the CA with caIndex.
+func (s *State) CountCAEntries(caIndex int) (finalized, certified uint64) {
+	for _, counted := range s.metadata.Streams {
+		if shardapi.GetCAIndex(counted.Epoch) == caIndex {
+			finalized += counted.Next
+			certified += counted.Certified
+		}
+	}
+	return finalized, certified
+}
+
 func (s *State) IsCertified(position shardapi.Position) bool {
 	return position.Sequence < s.findStream(position.Epoch).Certified
 }
