@@ -208,6 +208,7 @@ func TestCAKeyChangeUnderLoad(t *testing.T) {
 	k.RunCommand("status", "--config", k.GetNode("frontend-1").ConfigFile, "--wait", testcluster.Timeout.String())
 	k.runOnFrontend(1, "add up to 110", "set-shares", oldCAID+"=100", newCAID+"=10")
 	k.runOnFrontend(2, "is not a CA ID and a whole percentage", "set-shares", newCAID+"=ten")
+	k.runOnFrontend(2, "--ca applies only", "list-shares", "--ca", newCAID)
 	k.runOnFrontend(0, oldCAID+"  active   100%", "list-shares")
 
 	t.Log("It gets a tenth of the names, none, and then all.")
@@ -246,6 +247,14 @@ func TestCAKeyChangeUnderLoad(t *testing.T) {
 	checkEqual(t, "the renewal of another certificate is due", k.isRenewalDue(renewed), false)
 	k.runOnFrontend(1, "name the issuer with --ca", "evidence", "--serial", formatSerial(renewed))
 	k.runOnFrontend(0, renewed.Order.URL, "evidence", "--serial", formatSerial(renewed), "--ca", newCAID)
+	for _, flags := range [][]string{nil, {"--ca", newCAID}} {
+		runRoutineChange(t, k.Cluster, "sequencer-1", 2, "sequencer-1 belongs to CA "+oldCAID, append([]string{"revoke", "--serial", formatSerial(renewed), "--reason", "superseded"}, flags...)...)
+	}
+	runRoutineChange(t, k.Cluster, "ca-2-sequencer-1", 0, "", "revoke", "--ca", newCAID, "--serial", formatSerial(canary), "--reason", "superseded")
+	k.requireVerification(canary, snapshotFile, "invalid: revoked")
+	if metrics := fetchMetrics(t, k.GetNode("ca-2-reader-1")); !strings.Contains(metrics, `mtca_reader_landmark_size{ca="32473.3"}`) {
+		t.Error("the metrics of the second CA's reader lack its ID")
+	}
 	k.checkStatusPage(renewed)
 	finishRecordedLoad()
 	events := k.RunCommand("monitor", "--trust", k.TrustConfig, "--state-dir", t.TempDir(), "--once", "--watch", "early.test")

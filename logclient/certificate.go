@@ -62,9 +62,11 @@ type pendingForm struct {
 // The result has one element for each certificate. An error concerns the server or all certificates.
 func (c *Client) BuildLandmarkCertificates(ctx context.Context, policy *verify.Policy, ders [][]byte, landmarks []mtc.Landmark) ([]LandmarkForm, error) {
 	forms, certificates := make([]LandmarkForm, len(ders)), make([]*mtc.Certificate, len(ders))
+	issuers := make([]*verify.Policy, len(ders))
 	var minSize uint64
 	for i, der := range ders {
 		if certificates[i], forms[i].Err = mtc.ParseCertificate(der); forms[i].Err == nil {
+			issuers[i] = policy.SelectIssuer(certificates[i])
 			_, subtree, _ := mtc.FindLandmark(landmarks, certificates[i].Serial.Index())
 			minSize = max(minSize, subtree.End)
 		}
@@ -81,7 +83,7 @@ func (c *Client) BuildLandmarkCertificates(ctx context.Context, policy *verify.P
 		}
 		serial := certificate.Serial
 		landmark, subtree, found := mtc.FindLandmark(landmarks, serial.Index())
-		switch origin := mtc.LogOrigin(policy.CA().ID, serial.LogNumber()); {
+		switch origin := mtc.LogOrigin(issuers[i].CA().ID, serial.LogNumber()); {
 		case tree.checkpoint.Origin != origin:
 			forms[i].Err = fmt.Errorf("%s serves the log %q, but the certificate is in %q", c.url, tree.checkpoint.Origin, origin)
 		case !found:
@@ -89,7 +91,7 @@ func (c *Client) BuildLandmarkCertificates(ctx context.Context, policy *verify.P
 		case tree.checkpoint.Size < subtree.End:
 			forms[i].Err = fmt.Errorf("%s has %d entries, but landmark %d needs %d", c.url, tree.checkpoint.Size, landmark.Number, subtree.End)
 		default:
-			forms[i].Properties = mtc.NewLandmarkProperties(policy.CA().ID, serial.LogNumber(), landmark.Number)
+			forms[i].Properties = mtc.NewLandmarkProperties(issuers[i].CA().ID, serial.LogNumber(), landmark.Number)
 			pending = append(pending, pendingForm{certificate, subtree, &forms[i]})
 		}
 	}

@@ -44,7 +44,7 @@ func (c *Client) FetchTree(ctx context.Context, policy *verify.Policy) (*Tree, e
 	if err != nil {
 		return nil, err
 	}
-	if _, err := policy.CAVerifier().VerifyCheckpoint(checkpoint); err != nil {
+	if _, err := policy.SelectByOrigin(checkpoint.Origin).CAVerifier().VerifyCheckpoint(checkpoint); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.url, err)
 	}
 	return c.NewTree(checkpoint.Checkpoint), nil

@@ -24,7 +24,7 @@ func DeriveLandmarkCredentials(ctx context.Context, client *logclient.Client, po
 	if len(standalone) == 0 {
 		return nil, nil
 	}
-	landmarks, err := client.FetchCoveringLandmarks(ctx, policy, newest, time.Now())
+	landmarks, err := client.FetchCoveringLandmarks(ctx, policy.SelectByOrigin(checkpoint.Origin), newest, time.Now())
 	if err != nil {
 		return nil, err
 	}

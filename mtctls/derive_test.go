@@ -42,7 +42,7 @@ func (p *provider) addSites(log *testlog.Log, siteCount, gap int) {
 		index := log.Append(entries...)
 		der := log.BuildCertificate(index, mtc.Subtree{Start: index, End: index + 1}, nil) // The derivation reads no cosignature.
 		certificate := tls.Certificate{Certificate: [][]byte{der}, PrivateKey: p.ca.SubscriberKey, Leaf: testutil.Must(x509.ParseCertificate(der))}
-		p.credentials = append(p.credentials, Credential{certificate, mtc.NewStandaloneProperties(testlog.ID), true})
+		p.credentials = append(p.credentials, Credential{certificate, mtc.NewStandaloneProperties(p.ca.Signer.ID()), true})
 	}
 }
 
@@ -82,6 +82,20 @@ func TestMissingLandmarkCredentialsAreDerivedInOnePass(t *testing.T) {
 	derived, err := DeriveLandmarkCredentials(t.Context(), p.newClient(), p.ca.Policy, slices.Concat(p.credentials, derived))
 	if len(derived) != 1 || err == nil || !strings.Contains(err.Error(), "2 of 3 certificates") {
 		t.Errorf("the result is %d forms and the error %v, expected 1 form and 2 failures", len(derived), err)
+	}
+}
+
+func TestLandmarkCredentialsAreDerivedForAFurtherCA(t *testing.T) {
+	p := newProvider(t)
+	p.addSites(p.log, 3, 0)
+	first := p.ca
+	p.ca, p.server = first.AddFurtherCA(false)
+	p.log = p.ca.NewLog(1)
+	p.addSites(p.log, 2, 0)
+	p.log.AllocateLandmark(time.Now())
+	derived := testutil.Must(DeriveLandmarkCredentials(t.Context(), p.newClient(), first.Policy, p.credentials))
+	if _, expected := p.log.BuildLandmarkRelative(0); len(derived) != 2 || derived[0].Properties.TrustAnchorID != expected.TrustAnchorID {
+		t.Errorf("the derived credentials are %+v, expected the two of the second CA", derived)
 	}
 }
 

@@ -62,11 +62,23 @@ func (p *Policy) FindCA(id mtc.TrustAnchorID) *Policy {
 
 // SelectIssuer returns the policy of the CA that certificate names as its issuer, or else that of the first CA, which rejects it.
 func (p *Policy) SelectIssuer(certificate *mtc.Certificate) *Policy {
+	if len(p.further) == 0 {
+		return p
+	}
 	var issuerName []byte
 	if entry, err := mtc.ParseEntry(certificate.Entry); err == nil {
 		issuerName = entry.Issuer
 	}
 	return p.ListCAs()[p.findIssuerIndex(issuerName)]
+}
+
+// SelectByOrigin returns the policy of the CA that has a log with origin, or else that of the first CA.
+func (p *Policy) SelectByOrigin(origin string) *Policy {
+	cas := p.ListCAs()
+	return cas[max(0, slices.IndexFunc(cas, func(other *Policy) bool {
+		_, err := mtc.ParseLogNumber(other.ca.ID, origin)
+		return err == nil
+	}))]
 }
 
 // findIssuerIndex returns the index in ListCAs of the CA with a DER name, or else 0.

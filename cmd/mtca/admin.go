@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 // adminCommand lists the operations on one node.
@@ -42,13 +47,32 @@ Example:
 
 // nodeFlags selects the node of an admin command.
 type nodeFlags struct {
-	Config string `required:"" placeholder:"FILE" help:"The node file of the node."`
+	Config string            `required:"" placeholder:"FILE" help:"The node file of the node."`
+	CA     mtc.TrustAnchorID `name:"ca" placeholder:"ID" help:"The CA that the command concerns. With several CAs, evidence and the commands for a sequencer replica require it."`
+}
+
+// checkCA keeps a serial number or log number of one CA from reaching the sequencer of another.
+func (f nodeFlags) checkCA(operation string) error {
+	settings, err := config.LoadNode(f.Config)
+	switch isForReplica := err == nil && settings.Role == config.RoleSequencer && operation != string(nodeapi.Reload); {
+	case operation == string(frontend.LookUpEvidence) || !isForReplica && f.CA == "": // The running node does not depend on its files.
+		return nil
+	case !isForReplica:
+		return cmp.Or[error](err, usageError{errors.New("--ca applies only to evidence and to the commands for a sequencer replica")})
+	}
+	if id := settings.GetCA().ID.TrustAnchorID; f.CA != id && (f.CA != "" || len(settings.Cluster.ListActiveCAs()) > 1) {
+		return usageError{fmt.Errorf("%s belongs to CA %v, and each CA has its own serial numbers and logs; pass --ca %[2]v, or use a replica of the intended CA", settings.Name, id)}
+	}
+	return nil
 }
 
 // callOperation runs operation on the running node that flags select.
 func callOperation[Request, Reply any](
 	ctx context.Context, flags nodeFlags, operation admin.Operation[Request, Reply], request *Request,
 ) (*Reply, error) {
+	if err := flags.checkCA(string(operation)); err != nil {
+		return nil, err
+	}
 	client, err := nodeapi.NewAdminClient(flags.Config)
 	if err != nil {
 		return nil, err

@@ -7,13 +7,11 @@ import (
 	"os"
 
 	"heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/mtc"
 )
 
 type evidenceCommand struct {
 	nodeFlags
-	Serial serialFlag        `required:"" placeholder:"SERIAL" help:"The serial number: LOG/INDEX, or hexadecimal as openssl prints it."`
-	CA     mtc.TrustAnchorID `name:"ca" placeholder:"ID" help:"The issuer. Required if the cluster has had several active CAs."`
+	Serial serialFlag `required:"" placeholder:"SERIAL" help:"The serial number: LOG/INDEX, or hexadecimal as openssl prints it."`
 }
 
 func (evidenceCommand) Help() string {

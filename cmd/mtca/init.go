@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"heliotrope.example/mtca/internal/config"
@@ -118,7 +117,7 @@ func printChangedFiles(directory string, paths []string) {
 		for ; len(paths) > 0 && filepath.Dir(paths[0]) == parent; paths = paths[1:] {
 			names = append(names, filepath.Base(paths[0]))
 		}
-		if !slices.Contains([]string{".", filepath.Dir(provision.RecordFile)}, parent) {
+		if top, _, _ := strings.Cut(parent, "/"); top != "." && top != filepath.Dir(provision.RecordFile) {
 			fmt.Printf("  %s: %s\n", filepath.Join(directory, parent), strings.Join(names, " "))
 		}
 	}

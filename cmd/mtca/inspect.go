@@ -61,14 +61,6 @@ func (c *inspectCommand) inspectLogEntry(ctx context.Context, policy *verify.Pol
 		return err
 	}
 	tree, err := client.FetchTree(ctx, policy)
-	for _, ca := range policy.ListCAs()[1:] { // --log-url may be that of any CA.
-		if err == nil {
-			break
-		}
-		if found, furtherError := client.FetchTree(ctx, ca); furtherError == nil {
-			tree, err = found, nil
-		}
-	}
 	if err != nil {
 		return err
 	}

@@ -123,8 +123,8 @@ groups:
     rules:
       - alert: LandmarkOverdue
         expr: >
-          max(mtca_sequencer_certified_size offset 2h) > max(mtca_reader_landmark_size)
-          and max(mtca_sequencer_log_number offset 2h) == max(mtca_sequencer_log_number)
+          max by (ca) (mtca_sequencer_certified_size offset 2h) > max by (ca) (mtca_reader_landmark_size)
+          and max by (ca) (mtca_sequencer_log_number offset 2h) == max by (ca) (mtca_sequencer_log_number)
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "No published landmark covers entries that are two hours old." }

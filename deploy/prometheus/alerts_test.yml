@@ -62,6 +62,21 @@ tests:
           - { labels: '{alertname="IssuanceSlow"}', value: 1 }
           - { labels: '{alertname="IssuanceStalled"}', value: 1 }
 
+  - name: the landmarks of one CA do not hide those that another lacks
+    interval: 1m
+    input_series:
+      - { series: mtca_sequencer_log_number, values: 1x180 }
+      - { series: mtca_sequencer_certified_size, values: 9000x180 }
+      - { series: mtca_reader_landmark_size, values: 9000x180 }
+      - { series: 'mtca_sequencer_log_number{ca="32473.3"}', values: 1x180 }
+      - { series: 'mtca_sequencer_certified_size{ca="32473.3"}', values: 100x180 }
+      - { series: 'mtca_reader_landmark_size{ca="32473.3"}', values: 50x180 }
+    promql_expr_test:
+      - expr: count by (ca) (ALERTS{alertname="LandmarkOverdue", alertstate="firing"})
+        eval_time: 3h
+        exp_samples:
+          - { labels: '{ca="32473.3"}', value: 1 }
+
   - name: one wrong result of the optimized signature code raises an alert
     interval: 1m
     input_series:

@@ -175,10 +175,10 @@ func (ca ListedCA) checkNamedURLs(problems *checker, urls []string, reason strin
 	}
 }
 
-// HasSameFurtherLogs reports whether every further CA that is active in c keeps the settings that only a restart applies in next.
+// HasSameFurtherLogs reports whether every further CA that is active in c and next keeps the settings that only a restart applies.
 func (c *Cluster) HasSameFurtherLogs(next *Cluster) bool {
 	return !slices.ContainsFunc(c.ListActiveCAs(), func(ca ListedCA) bool {
 		changed := next.GetCA(ca.Index)
-		return ca.Index > 0 && (!reflect.DeepEqual(ca.Log, changed.Log) || ca.Sequencer.LogNumber != changed.Sequencer.LogNumber)
+		return ca.Index > 0 && changed.State == CAActive && (!reflect.DeepEqual(ca.Log, changed.Log) || ca.Sequencer.LogNumber != changed.Sequencer.LogNumber)
 	})
 }

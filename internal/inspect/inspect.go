@@ -95,13 +95,7 @@ func (i Inspector) describeEvidence(text []byte) ([]Item, error) {
 	result := "not checked"
 	var equivocators []string
 	if i.Policy != nil {
-		issuer := i.Policy
-		for _, ca := range i.Policy.ListCAs() {
-			if _, err := mtc.ParseLogNumber(ca.CA().ID, smaller.Origin); err == nil {
-				issuer = ca
-			}
-		}
-		if err := evidence.Verify(issuer.CAVerifier()); err != nil {
+		if err := evidence.Verify(i.Policy.SelectByOrigin(smaller.Origin).CAVerifier()); err != nil {
 			return nil, fmt.Errorf("the evidence proves no fork: %w", err)
 		}
 		result = "proves a fork"

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/node/nodeapi"
@@ -60,12 +62,15 @@ func (n *node) listOwnReaders() []rpc.Caller {
 	return n.getCallers(n.currentConfig.Load().GetCA().ListReaders())
 }
 
-// listFrontendCAs returns frontend.Settings.CAs. policy has every active CA of cluster.
-func (n *node) listFrontendCAs(cluster *config.Cluster, policy *verify.Policy) (cas []frontend.CA) {
+// listFrontendCAs returns frontend.Settings.CAs.
+func (n *node) listFrontendCAs(cluster *config.Cluster, policy *verify.Policy) (cas []frontend.CA, _ error) {
 	for _, listed := range cluster.ListCAs() {
 		ca := frontend.CA{ID: listed.ID.TrustAnchorID, IsRetired: listed.State == config.CARetired}
 		if listed.State == config.CAActive {
 			trusted, readers := policy.FindCA(ca.ID), listed.ListReaders()
+			if trusted == nil { // Its retirement awaits a restart.
+				return nil, fmt.Errorf("files.trust lacks CA %v, which is still active; restart the node", ca.ID)
+			}
 			first := (n.config.Member.Number - 1) % len(readers) // Each frontend prefers another reader.
 			readers = slices.Concat(readers[first:], readers[:first])
 			ca.Verifier, ca.Certificate, ca.Expiry = trusted.CAVerifier(), []byte(trusted.CACertificate()), trusted.CA().NotAfter
@@ -74,7 +79,7 @@ func (n *node) listFrontendCAs(cluster *config.Cluster, policy *verify.Policy) (
 		}
 		cas = append(cas, ca)
 	}
-	return cas
+	return cas, nil
 }
 
 // checkCAIsPrepared is frontend.Config.CheckCA. It ignores unreachable nodes, which mtca status reports.
@@ -117,6 +122,14 @@ func describeConfiguration(cluster *config.Cluster, digests map[string]string, r
 		}
 	}
 	return described
+}
+
+// getCARegisterer returns the registerer for the metrics of a role. Those of a further CA have its ID as the label ca.
+func (n *node) getCARegisterer() prometheus.Registerer {
+	if n.config.Member.CAIndex == 0 {
+		return n.registry
+	}
+	return prometheus.WrapRegistererWith(prometheus.Labels{"ca": n.config.GetCA().ID.String()}, n.registry)
 }
 
 // getStatusCAID returns nodeapi.Status.CAID for member.

@@ -126,7 +126,6 @@ func (n *node) newFrontendSettings(cluster *config.Cluster, nodeKeys *keys) (fro
 	settings := frontend.Settings{
 		AccountShardCount: cluster.CA.AccountShardCount,
 		OrderShardCount:   cluster.CountOrderShards(),
-		CAs:               n.listFrontendCAs(cluster, nodeKeys.policy),
 		Frontends:         n.getCallers(cluster.ListRole(config.RoleFrontend)),
 		Limits:            cluster.RateLimits,
 		Meta: acme.DirectoryMeta{
@@ -137,12 +136,13 @@ func (n *node) newFrontendSettings(cluster *config.Cluster, nodeKeys *keys) (fro
 	for index := range cluster.Shards {
 		settings.Shards = append(settings.Shards, n.newGroupCaller(cluster.ListShardReplicas(index)))
 	}
-	var policyError, keysError error
+	var casError, policyError, keysError error
+	settings.CAs, casError = n.listFrontendCAs(cluster, nodeKeys.policy)
 	settings.Policy, policyError = n.newPolicy(cluster)
 	if path := n.resolveClusterPath(cluster.ACME.ExternalAccountKeysFile); path != "" {
 		if settings.ExternalAccountKeys, keysError = config.LoadExternalAccountKeys(path); keysError != nil {
 			keysError = fmt.Errorf("acme.external_account_keys_file: %w", keysError)
 		}
 	}
-	return settings, errors.Join(policyError, keysError)
+	return settings, errors.Join(casError, policyError, keysError)
 }

@@ -20,7 +20,7 @@ func (n *node) startReader() (*role, error) {
 	server, err := reader.Start(reader.Config{
 		Loop: n.loop, Mux: n.mux, Sequencer: n.getSequencerCaller(),
 		ListReaders: n.listOwnReaders,
-		Tiles:       n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
+		Tiles:       n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.getCARegisterer(),
 	})
 	if err != nil {
 		return nil, err

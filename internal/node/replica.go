@@ -24,7 +24,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(n.config.Cluster, false), AppendPeers: n.getRaftPeers(n.config.Cluster, true),
 		VoterCount: n.config.Cluster.CountVoters(n.config.Member.Group),
-		Mux:        n.mux, Logger: n.logger, Registerer: n.registry, DiscardedDamage: n.ownerDamage,
+		Mux:        n.mux, Logger: n.logger, Registerer: n.getCARegisterer(), DiscardedDamage: n.ownerDamage,
 		TunePebble: n.tunePebble, Archive: n.walArchive,
 	}
 	if n.config.Role == config.RoleShard {
