@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -89,18 +90,29 @@ type HTTPTransport struct {
 	// Uploads have their own connection. Sharing those of the small requests would divide the uploads
 	// between them, and each would pass through TCP slow start (journal/sequencer-failover.md).
 	uploads, smallRequests *http.Transport
+	dialer                 hostdial.Dialer
+	path                   pathMonitor
 }
 
 // NewHTTPTransport returns a transport to an http or https URL prefix.
 func NewHTTPTransport(prefix string) *HTTPTransport {
-	dialer := &hostdial.Dialer{Timeout: connectTimeout}
-	return &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), uploads: newConnectionPool(dialer), smallRequests: newConnectionPool(dialer)}
+	t := &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), dialer: hostdial.Dialer{Timeout: connectTimeout}}
+	t.uploads, t.smallRequests = t.newConnectionPool(), t.newConnectionPool()
+	return t
 }
 
-func newConnectionPool(dialer *hostdial.Dialer) *http.Transport {
+func (t *HTTPTransport) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := t.dialer.DialContext(ctx, network, address)
+	if err == nil {
+		t.path.recordConnection(connection)
+	}
+	return connection, err
+}
+
+func (t *HTTPTransport) newConnectionPool() *http.Transport {
 	// HTTP/2 stays off: a timeout then closes the connection, so a dead one is never reused.
 	return &http.Transport{
-		DialContext:         dialer.DialContext,
+		DialContext:         t.dial,
 		IdleConnTimeout:     idleTimeout,
 		MaxIdleConnsPerHost: 4, // for add-checkpoint, two sign-subtree requests and a probe
 		WriteBufferSize:     2 * streamBufferSize,
@@ -117,13 +129,18 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	defer cancel(nil)
 	timer := time.AfterFunc(request.Timeout, func() { cancel(fmt.Errorf("no progress for %v", request.Timeout)) })
 	defer timer.Stop()
+	monitored := t.path.addRequest(cancel)
+	defer t.path.removeRequest(monitored)
+	recordProgress := func() {
+		timer.Reset(request.Timeout)
+		t.path.recordProgress(monitored)
+	}
 
 	pool, stream := t.smallRequests, io.Reader(nil)
 	if request.WriteBody != nil {
 		pool = t.uploads
 		var stop func()
-		stream, stop = startBodyStream(request.WriteBody, func() { timer.Reset(request.Timeout) },
-			func() { timer.Reset(request.Timeout + request.ProcessingTime) })
+		stream, stop = startBodyStream(request.WriteBody, recordProgress, func() { timer.Reset(request.Timeout + request.ProcessingTime) })
 		defer stop()
 	}
 	httpRequest, err := request.NewHTTPRequest(ctx, t.prefix, stream)
