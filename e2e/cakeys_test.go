@@ -227,6 +227,14 @@ func TestCAKeyChangeUnderLoad(t *testing.T) {
 	strictLoad.WaitForProgress()
 	strictLoad.Stop()
 
+	t.Log("The leaders of the shard and of one CA die while both CAs issue.")
+	k.setNewShare(50)
+	leaders := []string{k.WaitForLeader("shard-1"), k.WaitForLeader("ca-2-sequencer")}
+	k.KillNodes(leaders...)
+	k.StartNodes(leaders...)
+	k.WaitUntilReady()
+	k.setNewShare(100)
+
 	t.Log("A compromised key revokes the certificates of both CAs.")
 	order := testutil.Must(subscriber.PrepareOrder(ctx, "same-key.test"))
 	testutil.RequireNoError(t, subscriber.Client.Finalize(ctx, subscriber.Account, order, createCSR(early.Key, "same-key.test")))

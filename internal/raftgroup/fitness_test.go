@@ -64,3 +64,18 @@ func TestUnfitReplicaLeadsIfNoneIsFitter(t *testing.T) {
 	followers[1].Kill()
 	g.commit(1)
 }
+
+func TestFailedSignerCostsOneChangeOfLeader(t *testing.T) {
+	g := startTestGroup(t, 3)
+	failed, _ := g.splitRoles()
+	g.countLeaderChanges(5 * time.Second)
+	term := failed.replica.Status().Term
+	for _, reason := range []string{"the token does not answer", ""} {
+		failed.replica.SetUnfit(CauseKey, reason)
+		g.Run(time.Second)
+		g.countLeaderChanges(time.Minute)
+		if leader, _ := g.splitRoles(); leader == failed || leader.replica.Status().Term != term+1 {
+			t.Fatalf("with the failure %q, %s leads term %d, expected another replica in term %d", reason, leader.Name, leader.replica.Status().Term, term+1)
+		}
+	}
+}

@@ -20,6 +20,13 @@ type probedGroup struct {
 	dependency *simenv.Machine
 }
 
+func serveLeaderProbes(p *simenv.Process) func() {
+	methodProbe.Handle(p.Mux, func(_ *probeRequest, reply func(*probeReply, error)) {
+		reply(&probeReply{Leader: true, Interval: ProbeInterval}, nil)
+	})
+	return nil
+}
+
 // startProbedGroup returns a busy group whose preferred replica leads.
 func startProbedGroup(t *testing.T, replicaCount int) probedGroup {
 	g := probedGroup{testGroup: newTestGroup(t, replicaCount)}
@@ -32,12 +39,7 @@ func startProbedGroup(t *testing.T, replicaCount int) probedGroup {
 			config.ListDependency = func() []rpc.Caller { return []rpc.Caller{config.Loop.(*simenv.Process).Dial(dependencyName)} }
 		}
 	}
-	g.dependency = g.AddMachine(dependencyName, rpc.RoleSequencer, func(p *simenv.Process) func() {
-		methodProbe.Handle(p.Mux, func(_ *probeRequest, reply func(*probeReply, error)) {
-			reply(&probeReply{Leader: true, Interval: ProbeInterval}, nil)
-		})
-		return nil
-	})
+	g.dependency = g.AddMachine(dependencyName, rpc.RoleSequencer, serveLeaderProbes)
 	g.dependency.Start()
 	for i := range 2 {
 		name := fmt.Sprint("client-", i+1)
@@ -209,5 +211,28 @@ func TestHandoversBackOffIfEveryLeaderIsSlow(t *testing.T) {
 	slowDownLeader()
 	if count := g.countLeaderChanges(10 * time.Minute); count < 2 || count > 4 {
 		t.Errorf("%d changes of leader in 10 minutes, expected 2 to 4", count)
+	}
+}
+
+func TestLeaderMustReachTheLeaderOfEveryDependency(t *testing.T) {
+	const secondName = "second-dependency"
+	g := startProbedGroup(t, 3)
+	g.AddMachine(secondName, rpc.RoleSequencer, serveLeaderProbes).Start()
+	for _, member := range g.members {
+		configure := member.configure
+		member.configure = func(config *Config) {
+			configure(config)
+			process := config.Loop.(*simenv.Process)
+			config.ListDependency = func() []rpc.Caller { return []rpc.Caller{process.Dial(dependencyName), process.Dial(secondName)} }
+			config.CountDependencies = func() int { return 2 }
+		}
+		member.restartWithDisk(member.Disk)
+		g.Run(10 * time.Second)
+	}
+	g.countLeaderChanges(30 * time.Second)
+	leader, _ := g.splitRoles()
+	g.cutLink(leader.Name, secondName)
+	if count := g.countLeaderChanges(30 * time.Second); count != 1 || leader.list.leader {
+		t.Errorf("the leadership has changed %d times, expected one change to a replica that reaches both groups", count)
 	}
 }
