@@ -76,7 +76,7 @@ func openPebble(directory string, isBuffered bool) *pebbleStore {
 	options.EnsureDefaults()
 	s := &pebbleStore{db: testutil.Must(pebble.Open(directory, options))}
 	if isBuffered {
-		s.buffer = writebuffer.New(s.db, options, filepath.Join(directory, "ingest"))
+		s.buffer = writebuffer.New(s.db, options, directory)
 	} else {
 		s.batch = s.db.NewIndexedBatch()
 	}

@@ -34,7 +34,9 @@ type Reader interface {
 type layers struct {
 	active *layer
 	frozen layerView
-	bounds *keyBounds // of the database without them; nil until LoadBounds
+	// bounds and files describe the database without them. They are nil until LoadBounds.
+	bounds *keyBounds
+	files  *fileSet
 }
 
 // keyBounds holds for each table a key that is not below any of its keys, or nil if it has none.
@@ -52,20 +54,22 @@ type Buffer struct {
 	options *pebble.Options
 	// directory holds the files of a flush until they are ingested.
 	directory string
+	catalog   fileCatalog
 	layers    atomic.Pointer[layers]
 	// updateMutex is held during an update, and to freeze the active layer. flushMutex is held during a flush.
 	updateMutex, flushMutex sync.Mutex
 }
 
-// New returns an empty buffer for db, which was opened with options and has an empty memtable whenever the
-// buffer is in use. It suits options.MemTableSize bytes between flushes. Flush replaces the contents of directory.
-func New(db *pebble.DB, options *pebble.Options, directory string) *Buffer {
-	b := &Buffer{db: db, options: options, directory: directory}
+// New returns an empty buffer for db, which was opened at path with options and has an empty memtable whenever the
+// buffer is in use. It suits options.MemTableSize bytes between flushes.
+func New(db *pebble.DB, options *pebble.Options, path string) *Buffer {
+	b := &Buffer{db: db, options: options, directory: options.FS.PathJoin(path, "ingest")}
+	b.catalog = fileCatalog{options: options, directory: path, refresh: b.refreshFiles}
 	b.layers.Store(&layers{active: newLayer(int(options.MemTableSize))})
 	return b
 }
 
-// LoadBounds lets reads of new keys skip the database, which only flushes may change from then on.
+// LoadBounds lets reads of new keys skip the database, and lookups read its files directly. Only flushes may change it from then on.
 func (b *Buffer) LoadBounds() (err error) {
 	b.flushMutex.Lock()
 	defer b.flushMutex.Unlock()
@@ -76,6 +80,7 @@ func (b *Buffer) LoadBounds() (err error) {
 			return err
 		}
 	}
+	next.files = b.catalog.listFiles(b.db)
 	b.layers.Store(&next)
 	return nil
 }
@@ -138,7 +143,7 @@ func (b *Buffer) FindKeyBound(firstByte byte) ([]byte, error) {
 func (b *Buffer) getWriterView() View { return b.layers.Load().makeView(math.MaxUint32, b.db) }
 
 func (l *layers) makeView(limit uint32, database pebble.Reader) View {
-	return View{[2]layerView{{l.active, limit}, l.frozen}, l.bounds, database}
+	return View{[2]layerView{{l.active, limit}, l.frozen}, l.bounds, l.files, database}
 }
 
 // Latest returns a view of at least all completed updates. Some of its keys may follow later updates.

@@ -29,7 +29,7 @@ func openBuffer(t *testing.T, fs vfs.FS) *Buffer {
 	db, err := pebble.Open("db", options)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	return New(db, options, "ingest")
+	return New(db, options, "db")
 }
 
 // model is the expected contents of a Reader.

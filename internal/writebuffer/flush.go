@@ -40,22 +40,22 @@ func (b *Buffer) Flush() error {
 	b.updateMutex.Lock()
 	frozen := layerView{layer: b.layers.Load().active}
 	frozen.limit = frozen.getPublished()
-	bounds := b.layers.Load().bounds
-	b.layers.Store(&layers{active, frozen, bounds})
+	bounds, files := b.layers.Load().bounds, b.layers.Load().files
+	b.layers.Store(&layers{active, frozen, bounds, files})
 	b.updateMutex.Unlock()
 	writer := &tableWriter{Buffer: b, output: bufio.NewWriterSize(nil, fileBufferBytes)}
 	if err := writer.ingestLayer(frozen); err != nil {
 		return fmt.Errorf("flushing the write buffer: %w", err)
 	}
 	if bounds != nil {
-		bounds = new(*bounds)
+		bounds, files = new(*bounds), b.catalog.listFiles(b.db)
 		for firstByte, key := range &writer.lastKeys {
 			if bytes.Compare(key, bounds[firstByte]) > 0 {
 				bounds[firstByte] = bytes.Clone(key)
 			}
 		}
 	}
-	b.layers.Store(&layers{active: active, bounds: bounds})
+	b.layers.Store(&layers{active: active, bounds: bounds, files: files})
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 type View struct {
 	layers [2]layerView // the newer first
 	bounds *keyBounds   // of Flushed, or nil
+	files  *fileSet     // of the database below layers, or nil
 	// Flushed lacks some of the view's writes and deletions.
 	Flushed pebble.Reader
 }
@@ -24,6 +25,11 @@ func (v View) Get(key []byte) ([]byte, error) {
 	}
 	if v.bounds.excludes(key) {
 		return nil, nil
+	}
+	if v.files != nil {
+		if value, err := v.files.findValue(key); err == nil {
+			return value, nil
+		}
 	}
 	value, closer, err := v.Flushed.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {

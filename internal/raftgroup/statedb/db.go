@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -62,7 +63,7 @@ func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads do not trigger compactions.
 	options.Experimental.SpanPolicyFunc = splitAtFirstByte
 	if config.IsBuffered {
-		options.CacheSize = 128 << 20 // The buffer's two layers are outside the cache.
+		options.CacheSize = 48 << 20 // The buffer's two layers are outside the cache, and only scans use it.
 		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
 		options.LBaseMaxBytes = 32 << 20
 		options.MaxOpenFiles = 16_000
@@ -112,6 +113,12 @@ func Open(config Config, fence *Fence, path string, create bool) (*DB, error) {
 	options := makePebbleOptions(config, fence)
 	options.ErrorIfNotExists = !create
 	pacer := paceCompactions(options)
+	var buffer atomic.Pointer[writebuffer.Buffer]
+	options.EventListener.TableDeleted = func(info pebble.TableDeleteInfo) {
+		if opened := buffer.Load(); opened != nil {
+			opened.CloseFile(info.Path)
+		}
+	}
 	db, err := pebble.Open(path, options)
 	if fenceErr := fence.GetError(); fenceErr != nil {
 		if err == nil {
@@ -130,7 +137,8 @@ func Open(config Config, fence *Fence, path string, create bool) (*DB, error) {
 	}
 	state := &DB{Pebble: db, options: options, Path: path, Fence: fence, pacer: pacer}
 	if config.IsBuffered {
-		state.Buffer = writebuffer.New(db, options, fence.PathJoin(path, "ingest"))
+		state.Buffer = writebuffer.New(db, options, path)
+		buffer.Store(state.Buffer)
 	}
 	return state, nil
 }
@@ -157,7 +165,12 @@ func (d *DB) flushBuffer() error {
 // Close waits for the work in guard.
 func (d *DB) Close() (err error) {
 	d.pacer.stop()
-	d.Guard.Close(func() { err = d.Pebble.Close() })
+	d.Guard.Close(func() {
+		if d.Buffer != nil {
+			d.Buffer.Close()
+		}
+		err = d.Pebble.Close()
+	})
 	return err
 }
 

@@ -17,7 +17,7 @@ func Open(t testing.TB, fs vfs.FS) *writebuffer.Buffer {
 	options.EnsureDefaults()
 	db := testutil.Must(pebble.Open("db", options))
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	return writebuffer.New(db, options, "ingest")
+	return writebuffer.New(db, options, "db")
 }
 
 // testLogger drops Pebble's progress messages.
