@@ -112,7 +112,9 @@ func startArchiveModel(t *testing.T, seed uint64) *archiveModel {
 		for _, member := range g.members {
 			member.file = m.file
 			member.wrap = func(*simenv.Process) StateMachine { return checkedMachine{member.list, m, member} }
-			member.configure = func(config *Config) { config.DeferCommitNotices = defersNotices }
+			member.configure = func(config *Config) {
+				config.DeferCommitNotices, config.DeferSpareFollowers = defersNotices, defersNotices
+			}
 		}
 	}
 	m.diskBackups, m.storeBackups = [][]*simenv.Disk{m.cloneDisks()}, []*walarchive.MemoryStore{archive.Store.Clone()}

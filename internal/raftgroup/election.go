@@ -93,6 +93,7 @@ func (s *session) resetElectionTimer(tickCount int) {
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
+		s.spares.countTick()
 		if s.tickQuorumSilence() {
 			s.resign()
 			return

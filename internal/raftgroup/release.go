@@ -117,7 +117,7 @@ func (r *releaser) queueReleaseNotices() {
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := s.peers[id]
 		released, _ := s.log.GetEntryID(min(r.index, progress.Next-1))
-		if peer == nil || s.config.Peers[id] == nil || progress.Match == 0 || released.Index <= peer.applied {
+		if peer == nil || peer.isDeferred || s.config.Peers[id] == nil || progress.Match == 0 || released.Index <= peer.applied {
 			return
 		}
 		notice := message{Type: messageRelease, LogTerm: released.Term, Index: released.Index, Commit: uint64(released.Checksum)}

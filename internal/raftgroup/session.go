@@ -27,7 +27,7 @@ const (
 // to the loop unless their comment says otherwise.
 //
 // It connects the Raft node with the files and the peers. Each protocol on top of Raft is a type with its own state and a
-// pointer to the session: restartRule, replayer, archiver, releaser, proposalQueue and voterChanger.
+// pointer to the session: restartRule, replayer, archiver, releaser, proposalQueue, spareFollowers and voterChanger.
 type session struct {
 	replica *Replica
 	config  *Config
@@ -65,6 +65,7 @@ type session struct {
 	writes        writeQueue
 	proposals     proposalQueue
 	release       releaser
+	spares        spareFollowers
 	archiver      *archiver // nil unless leaderTerm is set
 	archiveHealth archiveHealth
 	replay        replayer
@@ -89,6 +90,7 @@ func (r *Replica) newSession() *session {
 	s.replay.session = s
 	s.proposals.session = s
 	s.release.session = s
+	s.spares.session = s
 	s.change.session = s
 	s.measurements.session = s
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -30,6 +30,8 @@ type peerLink struct {
 	roundTrips       leadership.Samples
 	offeredCommit    uint64 // the highest commit index in an append for it, sent or not
 	noticedIndex     uint64 // the highest index in a release notice among appends
+	appendBytes      int    // of the entries in appends
+	isDeferred       bool   // see spareFollowers
 }
 
 func (r *Replica) registerHandlers() {
@@ -158,19 +160,21 @@ func (s *session) send(m *raftpb.Message) {
 		peer.otherMessages = append(peer.otherMessages, encodeMessage(m))
 		return
 	}
-	if m.GetCommit() > peer.offeredCommit {
-		peer.offeredCommit = m.GetCommit()
-		// An empty append that Raft sends for another reason is repeated after the next heartbeat.
-		if s.config.DeferCommitNotices && len(m.GetEntries()) == 0 {
-			return
-		}
-	}
+	hasNewCommit := m.GetCommit() > peer.offeredCommit
+	peer.offeredCommit = max(peer.offeredCommit, m.GetCommit())
 	// Raft repeats a probe after every heartbeat, outside its flow control. With entries, that would
 	// flood a follower that is slow to answer.
-	if len(m.GetEntries()) > 0 && s.isProbing(m.GetTo()) {
+	hasEntries := len(m.GetEntries()) > 0
+	if hasEntries && s.isProbing(m.GetTo()) {
 		m.Entries = nil
 	}
-	peer.appends = append(peer.appends, encodeMessage(m))
+	for _, entry := range m.GetEntries() {
+		peer.appendBytes += len(entry.GetData())
+	}
+	// An empty append that Raft sends for another reason than a commit is repeated after the next heartbeat.
+	if !peer.extendAppend(m) && (hasEntries || !hasNewCommit || !s.config.DeferCommitNotices) {
+		peer.appends = append(peer.appends, encodeMessage(m))
+	}
 }
 
 // isProbing reports whether Raft does not know where the log of the follower peerID ends.
@@ -182,12 +186,13 @@ func (s *session) isProbing(peerID uint64) (probing bool) {
 }
 
 func (s *session) flushOutbox(isReady bool) {
+	s.spares.updateDeferrals()
 	if s.leaderTerm != 0 {
 		s.release.queueReleaseNotices()
 	}
 	for _, id := range s.replica.peerIDs {
 		peer := s.peers[id]
-		if len(peer.appends)+len(peer.otherMessages) == 0 {
+		if len(peer.appends)+len(peer.otherMessages) == 0 || peer.isDeferred {
 			continue
 		}
 		status := &peerStatus{
@@ -198,7 +203,7 @@ func (s *session) flushOutbox(isReady bool) {
 		if *status == peer.sentStatus {
 			changedStatus = nil
 		}
-		peer.sentStatus = *status
+		peer.sentStatus, peer.appendBytes = *status, 0
 		s.sendMessages(id, &peer.appends, s.config.AppendPeers[id], changedStatus)
 		s.sendMessages(id, &peer.otherMessages, s.config.Peers[id], status)
 	}

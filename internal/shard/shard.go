@@ -59,7 +59,8 @@ func Start(config Config) (*Shard, error) {
 	s.metrics.activity.Serve(config.Raft.Mux)
 	s.leases.loop = s.loop
 	s.state = state.New(config.Number, state.Observer{OnAccountRestricted: s.leases.withholdAccount, OnOrderCreated: s.prefetchSources})
-	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
+	config.Raft.StateMachine = s
+	config.Raft.DeferCommitNotices, config.Raft.DeferSpareFollowers = true, true
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
 		return nil, err
