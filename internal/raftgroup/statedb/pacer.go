@@ -1,7 +1,9 @@
 package statedb
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -58,13 +60,15 @@ func (p *compactionPacer) Create(name string, category vfs.DiskWriteCategory) (v
 	if err != nil || category != compactionCategory {
 		return file, err
 	}
-	return &pacedFile{File: file, pacer: p}, nil
+	return &pacedFile{File: file, pacer: p, output: bufio.NewWriterSize(file, pacedChunkSize)}, nil
 }
 
 func (p *compactionPacer) Unwrap() vfs.FS { return p.FS }
 
+// pacedFile also buffers the writes, of which Pebble makes one for each block. Nothing reads the file before it is synchronized.
 type pacedFile struct {
 	vfs.File
+	output       *bufio.Writer
 	pacer        *compactionPacer
 	unpacedBytes int
 }
@@ -73,5 +77,16 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	for f.unpacedBytes += len(data); f.unpacedBytes >= pacedChunkSize; f.unpacedBytes -= pacedChunkSize {
 		_ = timeutil.Sleep(f.pacer.ctx, time.Duration(f.pacer.pause.Load())) // It fails only after stop.
 	}
-	return f.File.Write(data)
+	return f.output.Write(data)
+}
+
+func (f *pacedFile) Sync() error     { return errors.Join(f.output.Flush(), f.File.Sync()) }
+func (f *pacedFile) SyncData() error { return errors.Join(f.output.Flush(), f.File.SyncData()) }
+func (f *pacedFile) Close() error    { return errors.Join(f.output.Flush(), f.File.Close()) }
+
+func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
+	if err := f.output.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
 }
