@@ -17,6 +17,9 @@ import (
 // up to this size, and each adds twice its size to the heap goal (journal/crl-memory.md).
 const sequencerMemTableBytes = 4 << 20
 
+// maxArchivedEntries bounds the log objects of all groups together. A wal-archive node needs 0.3 GB of memory for a million, and 3 s at a start.
+const maxArchivedEntries = 1_500_000
+
 // newRaftConfig returns the configuration of this node's replica, without a state machine.
 func (n *node) newRaftConfig() raftgroup.Config {
 	built := raftgroup.Config{
@@ -26,6 +29,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		VoterCount: n.config.Cluster.CountVoters(n.config.Member.Group),
 		Mux:        n.mux, Logger: n.logger, Registerer: n.getCARegisterer(), DiscardedDamage: n.ownerDamage,
 		TunePebble: n.tunePebble, Archive: n.walArchive,
+		Limits: raftgroup.Limits{ArchiveSnapshotEntries: maxArchivedEntries / uint64(len(n.config.Cluster.ListGroups()))},
 	}
 	if n.config.Role == config.RoleShard {
 		built.GetBatchDelay = n.internalServer.GetBatchDelay

@@ -481,3 +481,24 @@ func TestOutageOfTheArchiveCausesNoHandover(t *testing.T) {
 		t.Errorf("the term has changed from %d to %d", term, status.Term)
 	}
 }
+
+func TestArchivedLogOfALargeStateHasABoundedNumberOfObjects(t *testing.T) {
+	const entryLimit = 30
+	g := newTestGroup(t, 3)
+	g.archive = simenv.NewArchiveServer()
+	for _, member := range g.members {
+		member.configure = func(config *Config) {
+			config.Limits.ArchiveSnapshotBytes, config.Limits.ArchiveSnapshotEntries = 1<<40, entryLimit
+		}
+	}
+	g.startAll()
+	g.awaitCompleteArchive()
+	for range 10 * entryLimit {
+		g.commit(1)
+		g.Run(200 * time.Millisecond)
+	}
+	logNames := slices.DeleteFunc(g.archive.Store.ListNames(), func(name string) bool { return !walarchive.IsLogName(name) })
+	if len(logNames) > 2*entryLimit {
+		t.Errorf("the archive has %d log objects, expected at most %d", len(logNames), 2*entryLimit)
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// archiveEntryOverheadBytes is added to the size of each entry, which bounds the objects between two snapshots.
+	// archiveEntryOverheadBytes is added to the size of each entry, because an object occupies at least a block.
 	archiveEntryOverheadBytes = 4 << 10
 	// A snapshot reads the whole state, so one is due only when the log has grown by this fraction of it.
 	snapshotStateFraction = 2
@@ -22,9 +22,10 @@ const (
 type snapshotUploader struct {
 	isCalling bool
 	waitTicks int
-	// isLocated means that the next three fields describe the newest snapshot, or are zero if there is none.
+	// isLocated means that the next four fields describe the newest snapshot, or are zero if there is none.
 	isLocated  bool
 	generation uint64
+	index      uint64
 	logBytes   uint64 // archiveRecord.LogBytes
 	stateBytes uint64
 
@@ -35,6 +36,12 @@ type snapshotUploader struct {
 
 func (u *snapshotUploader) isCurrent(generation uint64) bool {
 	return u.isLocated && u.generation == generation && u.damage == nil
+}
+
+// isDue also counts entries, because each may be an object, which costs the store memory and a replay a call.
+func (u *snapshotUploader) isDue(applied *appliedRecord, limits *Limits) bool {
+	return applied.Archive.LogBytes >= u.logBytes+max(limits.ArchiveSnapshotBytes, u.stateBytes/snapshotStateFraction) ||
+		applied.Position.Index >= u.index+limits.ArchiveSnapshotEntries
 }
 
 func (a *archiver) advanceSnapshots() {
@@ -49,7 +56,7 @@ func (a *archiver) advanceSnapshots() {
 		a.locateSnapshot()
 	case u.generation != a.generation && a.record.IsActive:
 		a.reportArchiveDamage(errors.New("the snapshot in the archive is missing or corrupt"))
-	case u.generation != a.generation, applied.LogBytes >= u.logBytes+max(s.config.Limits.ArchiveSnapshotBytes, u.stateBytes/snapshotStateFraction):
+	case u.generation != a.generation, u.isDue(&s.applied, &s.config.Limits):
 		a.uploadSnapshot()
 	case applied.IsActive:
 		if u.scrubber == nil {
@@ -102,7 +109,8 @@ func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
 		return
 	}
 	if applied, err := rpc.Decode[appliedRecord](snapshot.Metadata); err == nil {
-		u.generation, u.logBytes, u.stateBytes = snapshot.Generation, applied.Archive.LogBytes, uint64(snapshot.StateBytes)
+		u.generation, u.index = snapshot.Generation, applied.Position.Index
+		u.logBytes, u.stateBytes = applied.Archive.LogBytes, uint64(snapshot.StateBytes)
 	}
 	if !a.record.IsActive {
 		a.awaitedCall = a.callCount + 1 // Its confirmation ends the suspension.

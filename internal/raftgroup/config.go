@@ -163,6 +163,8 @@ type Limits struct {
 	HandoverDelay time.Duration
 	// ArchiveSnapshotBytes is the least amount of log between two snapshots in the archive (default 64 MiB).
 	ArchiveSnapshotBytes uint64
+	// ArchiveSnapshotEntries is the number of entries after which a snapshot is due whatever the size of the state (default 500,000).
+	ArchiveSnapshotEntries uint64
 }
 
 func (c Config) applyDefaults() Config {
@@ -173,7 +175,8 @@ func (c Config) applyDefaults() Config {
 		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
 		HandoverDelay:      cmp.Or(c.Limits.HandoverDelay, 5*time.Second),
 
-		ArchiveSnapshotBytes: cmp.Or(c.Limits.ArchiveSnapshotBytes, 64<<20),
+		ArchiveSnapshotBytes:   cmp.Or(c.Limits.ArchiveSnapshotBytes, 64<<20),
+		ArchiveSnapshotEntries: cmp.Or(c.Limits.ArchiveSnapshotEntries, 500_000),
 	}
 	if c.AppendPeers == nil {
 		c.AppendPeers = c.Peers
