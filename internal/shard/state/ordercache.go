@@ -10,8 +10,13 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-// MaxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
-const MaxCachedIdentifiers = 1 << 16
+const (
+	// MaxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
+	MaxCachedIdentifiers = 1 << 16
+	// An order that is not finalized returns to the end of the eviction queue up to maxRequeueCount times, because a slow
+	// validation takes longer than those seconds, and a follower would then read the order on its loop.
+	maxRequeueCount = 3
+)
 
 // storedOrder is the decoded form of all the keys of one order.
 type storedOrder struct {
@@ -19,6 +24,7 @@ type storedOrder struct {
 	// validations is indexed by identifier. The element of a reused authorization is unused.
 	validations  []validationRecord
 	finalization shardapi.Finalization
+	requeueCount uint8 // is not stored
 }
 
 // orderCache holds recently used orders, so that an order in progress costs no database read.
@@ -26,7 +32,7 @@ type storedOrder struct {
 // order in between. The contents never influence the result of a command.
 type orderCache struct {
 	orders          map[shardapi.OrderID]*storedOrder
-	queue           []shardapi.OrderID // the keys of orders, oldest insertion first
+	queue           []shardapi.OrderID // the keys of orders, in the order of eviction
 	identifierCount int
 	// Every stored order with an ID above highestUncached is in orders.
 	highestUncached shardapi.OrderID
@@ -63,7 +69,13 @@ func (c *orderCache) insert(stored *storedOrder) {
 	for c.identifierCount > MaxCachedIdentifiers {
 		oldest := c.queue[0]
 		c.queue = c.queue[1:]
-		c.identifierCount -= len(c.orders[oldest].validations)
+		candidate := c.orders[oldest]
+		if candidate.finalization.Stage < shardapi.FinalizationSequenced && candidate.requeueCount < maxRequeueCount {
+			candidate.requeueCount++
+			c.queue = append(c.queue, oldest)
+			continue
+		}
+		c.identifierCount -= len(candidate.validations)
 		delete(c.orders, oldest)
 		if bytes.Compare(oldest[:], c.highestUncached[:]) > 0 {
 			c.highestUncached = oldest

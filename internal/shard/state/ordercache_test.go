@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -28,5 +29,25 @@ func TestLoadCachesAnOrderUnlessACommandHasChangedIt(t *testing.T) {
 			t.Errorf("changed: %t: the load of %d orders has not cached the order", isChanged, len(load.ids))
 		}
 		m.checkOrder(order.Order.ID, order)
+	}
+}
+
+func TestUnfinishedOrderStaysCachedLonger(t *testing.T) {
+	cache, orderCount := orderCache{orders: make(map[shardapi.OrderID]*storedOrder)}, uint64(0)
+	insertOrders := func(count int, stage shardapi.FinalizationStage) (lastID shardapi.OrderID) {
+		for range count {
+			orderCount++
+			binary.BigEndian.PutUint64(lastID[:], orderCount)
+			cache.insert(&storedOrder{order: shardapi.Order{ID: lastID}, validations: make([]validationRecord, 64), finalization: shardapi.Finalization{Stage: stage}})
+		}
+		return lastID
+	}
+	const capacity = MaxCachedIdentifiers / 64
+	unfinished, finished := insertOrders(1, shardapi.FinalizationNone), insertOrders(1, shardapi.FinalizationSequenced)
+	if insertOrders(2*capacity, shardapi.FinalizationSequenced); !cache.covers(unfinished) || cache.covers(finished) {
+		t.Errorf("the unfinished order is cached: %t, the finished one: %t, expected only the first", cache.covers(unfinished), cache.covers(finished))
+	}
+	if insertOrders(capacity, shardapi.FinalizationNone); cache.covers(unfinished) || len(cache.orders) != capacity {
+		t.Errorf("the abandoned order is cached: %t, among %d, expected %d others", cache.covers(unfinished), len(cache.orders), capacity)
 	}
 }
