@@ -16,6 +16,9 @@ const (
 	// idleSampleInterval applies while the process uses less than idleUsage cores.
 	idleSampleInterval = 100 * time.Millisecond
 	idleUsage          = 0.2
+	// A process that gets no core also uses little CPU time, so only the delay tells it from an idle one. That is
+	// measured from minMeasuredUsage cores (journal/starved-frontend.md).
+	minMeasuredUsage = 0.02
 
 	// One sample with more queueing than maxDelay is a burst, such as the certificates of one round.
 	// Two in a row double the limit, and three lift it. It is below the delay at which a frontend sheds load.
@@ -103,16 +106,9 @@ func Run(ctx context.Context, workload Workload, measureDelay func() time.Durati
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.SetDefaultGOMAXPROCS()
 	g := governor{workload: workload, limit: maxLimit, maxLimit: maxLimit}
-	lastTime, lastCPUTime, interval := time.Now(), ReadCPUTime(), sampleInterval
-	for ctx.Err() == nil {
-		time.Sleep(interval)
-		now, cpuTime := time.Now(), ReadCPUTime()
-		var delay time.Duration
-		if interval = idleSampleInterval; (cpuTime - lastCPUTime).Seconds() > idleUsage*now.Sub(lastTime).Seconds() {
-			interval, delay = sampleInterval, measureDelay()
-		}
+	takeSamples(ctx, ReadCPUTime, measureDelay, func(elapsed, cpuTime, delay time.Duration) {
 		previous := g.limit
-		if g.addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay) > previous || g.limit == g.maxLimit {
+		if g.addSample(elapsed, cpuTime, delay) > previous || g.limit == g.maxLimit {
 			// The CPU affinity or quota may have changed. Threads beyond it would starve the machine's other nodes.
 			runtime.SetDefaultGOMAXPROCS()
 			g.maxLimit = runtime.GOMAXPROCS(0)
@@ -121,6 +117,25 @@ func Run(ctx context.Context, workload Workload, measureDelay func() time.Durati
 		if g.limit != runtime.GOMAXPROCS(0) {
 			runtime.GOMAXPROCS(g.limit)
 		}
+	})
+}
+
+// takeSamples calls addSample after each interval, until ctx ends.
+func takeSamples(ctx context.Context, readCPUTime, measureDelay func() time.Duration, addSample func(elapsed, cpuTime, delay time.Duration)) {
+	lastTime, lastCPUTime, interval := time.Now(), readCPUTime(), sampleInterval
+	for ctx.Err() == nil {
+		time.Sleep(interval)
+		now, cpuTime := time.Now(), readCPUTime()
+		usage := (cpuTime - lastCPUTime).Seconds() / now.Sub(lastTime).Seconds()
+		var delay time.Duration
+		if usage > minMeasuredUsage {
+			delay = measureDelay()
+		}
+		interval = idleSampleInterval
+		if usage > idleUsage || delay > maxDelay {
+			interval = sampleInterval
+		}
+		addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay)
 		lastTime, lastCPUTime = now, cpuTime
 	}
 }

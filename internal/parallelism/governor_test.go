@@ -1,7 +1,9 @@
 package parallelism
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -51,6 +53,21 @@ func TestBusyPipelineHasNoLimit(t *testing.T) {
 		{"still busy", 2 * holdTime, 0.6, 0, 32},
 		{"light load again", holdTime + 2*window, 0.2, 0, 1},
 	})
+}
+
+func TestStarvedProcessIsNotTakenForIdle(t *testing.T) {
+	for delay, expected := range map[time.Duration]int{0: 1, 2 * maxDelay: 32} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*window)
+			defer cancel()
+			g, startTime := governor{workload: Frontend, limit: 2, maxLimit: 32}, time.Now()
+			readCPUTime := func() time.Duration { return time.Since(startTime) / 10 }
+			takeSamples(ctx, readCPUTime, func() time.Duration { return delay }, func(elapsed, cpuTime, delay time.Duration) { g.addSample(elapsed, cpuTime, delay) })
+			if g.limit != expected {
+				t.Errorf("at 0.1 cores and a delay of %v, limit = %d, expected %d", delay, g.limit, expected)
+			}
+		})
+	}
 }
 
 func checkLimits(t *testing.T, workload Workload, steps []loadStep) {
