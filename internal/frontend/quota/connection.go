@@ -13,6 +13,9 @@ const (
 	// maxBatchDemandCount keeps a command below 200 KiB.
 	maxBatchDemandCount = 4096
 	maxQueuedEventCount = 1 << 16
+	// A call of a busy frontend first waits for its frame. batchInterval is short against that wait, so that most events
+	// leave with the next frame. maxCallCount covers two frames, and bounds the commands for a slow shard.
+	batchInterval, maxCallCount = 2 * time.Millisecond, 8
 )
 
 // connection sends events to one shard. Checks have their own queue, because they need no write.
@@ -22,15 +25,17 @@ func newConnection(shard rpc.Caller) *connection {
 	return &connection{checks: queue{shard: shard, method: shardapi.CheckEvents}, writes: queue{shard: shard, method: shardapi.ApplyEvents}}
 }
 
-// queue has at most one call in progress, and sends the events that arrive meanwhile in the next. However busy a subject
-// is, its shard thus gets one command per frontend and round trip, and an idle queue adds no delay.
+// queue starts a call at once if none is in progress, and otherwise collects events for batchInterval. However busy a
+// subject is, its shard thus gets at most maxCallCount commands per frontend and round trip.
 type queue struct {
 	shard  rpc.Caller
 	method *rpc.Method[shardapi.EventsRequest, shardapi.EventsReply]
 
-	mutex     sync.Mutex
-	waiting   []queuedEvent
-	isSending bool
+	mutex   sync.Mutex
+	waiting []queuedEvent
+	// callCount includes the call that sendBatch has yet to start, while isScheduled is set.
+	callCount   int
+	isScheduled bool
 }
 
 type queuedEvent struct {
@@ -49,15 +54,26 @@ func (q *queue) sendEvent(added queuedEvent) {
 		return
 	}
 	q.waiting = append(q.waiting, added)
-	wasSending := q.isSending
-	q.isSending = true
+	isIdle := q.callCount == 0 && !q.isScheduled
+	if isIdle {
+		q.callCount, q.isScheduled = 1, true
+	}
+	q.scheduleBatch()
 	q.mutex.Unlock()
-	if !wasSending {
+	if isIdle {
 		q.sendBatch()
 	}
 }
 
-// takeBatch clears isSending if it returns nothing.
+// scheduleBatch requires the mutex.
+func (q *queue) scheduleBatch() {
+	if len(q.waiting) > 0 && !q.isScheduled && q.callCount < maxCallCount {
+		q.callCount++
+		q.isScheduled = true
+		time.AfterFunc(batchInterval, q.sendBatch)
+	}
+}
+
 func (q *queue) takeBatch() (batch []queuedEvent) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -69,30 +85,41 @@ func (q *queue) takeBatch() (batch []queuedEvent) {
 	if q.waiting = q.waiting[eventCount:]; len(q.waiting) == 0 {
 		q.waiting = nil
 	}
-	q.isSending = eventCount > 0
 	return batch
 }
 
+// sendBatch starts the scheduled call. The next is scheduled only afterwards, so calls leave in the order of their events.
 func (q *queue) sendBatch() {
-	for batch := q.takeBatch(); len(batch) > 0; batch = q.takeBatch() {
-		request, sent, now := new(shardapi.EventsRequest), batch[:0], time.Now()
-		var timeout time.Duration
-		for _, queued := range batch {
-			if !queued.deadline.After(now) {
-				queued.done(nil, errTimeout)
-				continue
-			}
-			request.Events, sent = append(request.Events, queued.event), append(sent, queued)
-			timeout = max(timeout, queued.deadline.Sub(now))
+	batch := q.takeBatch()
+	request, sent, now := new(shardapi.EventsRequest), batch[:0], time.Now()
+	var timeout time.Duration
+	for _, queued := range batch {
+		if !queued.deadline.After(now) {
+			queued.done(nil, errTimeout)
+			continue
 		}
-		if len(sent) > 0 {
-			q.method.Go(q.shard, request, timeout, func(reply *shardapi.EventsReply, err error) {
-				reportResults(sent, reply, err)
-				q.sendBatch()
-			})
-			return
-		}
+		request.Events, sent = append(request.Events, queued.event), append(sent, queued)
+		timeout = max(timeout, queued.deadline.Sub(now))
 	}
+	if len(sent) == 0 {
+		q.finishCall()
+	} else {
+		q.method.Go(q.shard, request, timeout, func(reply *shardapi.EventsReply, err error) {
+			q.finishCall()
+			reportResults(sent, reply, err)
+		})
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isScheduled = false
+	q.scheduleBatch()
+}
+
+func (q *queue) finishCall() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.callCount--
+	q.scheduleBatch()
 }
 
 func reportResults(sent []queuedEvent, reply *shardapi.EventsReply, err error) {

@@ -52,7 +52,7 @@ func newTestLimiter() (charge func(timeout time.Duration) error, own, other *fak
 	}, shards[number], shards[1-number]
 }
 
-func TestBusySubjectCostsOneCallPerRoundTrip(t *testing.T) {
+func TestBusySubjectCostsOneCallPerBatchInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const eventCount = 5000 // in 100 ms
 		charge, own, _ := newTestLimiter()
@@ -60,14 +60,14 @@ func TestBusySubjectCostsOneCallPerRoundTrip(t *testing.T) {
 		for range eventCount {
 			charges.Go(func() {
 				startTime := time.Now()
-				if err := charge(time.Second); err != nil || time.Since(startTime) > 2*roundTripTime {
+				if err := charge(time.Second); err != nil || time.Since(startTime) > batchInterval+roundTripTime {
 					t.Errorf("the charge took %v, with the error %v", time.Since(startTime), err)
 				}
 			})
 			time.Sleep(20 * time.Microsecond)
 		}
-		if charges.Wait(); own.eventCount.Load() != eventCount || own.callCount.Load() > 12 {
-			t.Errorf("%d calls have carried %d events, expected at most 12 for %d", own.callCount.Load(), own.eventCount.Load(), eventCount)
+		if charges.Wait(); own.eventCount.Load() != eventCount || own.callCount.Load() > 52 {
+			t.Errorf("%d calls have carried %d events, expected at most 52 for %d", own.callCount.Load(), own.eventCount.Load(), eventCount)
 		}
 	})
 }
@@ -88,19 +88,28 @@ func TestWaitingEventMovesOnceItsShardCountsAsDown(t *testing.T) {
 	})
 }
 
+// occupyQueue starts maxCallCount calls to a silent shard, and returns a function that waits for their timeout.
+func occupyQueue(charge func(time.Duration) error, timeout time.Duration) (wait func()) {
+	var calls sync.WaitGroup
+	for range maxCallCount {
+		calls.Go(func() { _ = charge(timeout) })
+		synctest.Sleep(batchInterval)
+	}
+	return calls.Wait
+}
+
 func TestEventIsNotSentAfterItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		charge, own, _ := newTestLimiter()
 		own.isSilent.Store(true)
-		go func() { _ = charge(5 * time.Second) }() // It occupies the queue.
-		synctest.Wait()
+		occupyQueue(charge, 5*time.Second)
 		if err := charge(time.Second); !errors.Is(err, rpc.ErrUnavailable) {
 			t.Errorf("the error is %v, expected a timeout", err)
 		}
 		own.isSilent.Store(false)
 		synctest.Sleep(time.Minute)
-		if err := charge(time.Second); err != nil || own.eventCount.Load() != 2 {
-			t.Errorf("%d events were sent, expected the first and the last, whose error is %v", own.eventCount.Load(), err)
+		if err := charge(time.Second); err != nil || own.eventCount.Load() != maxCallCount+1 {
+			t.Errorf("%d events were sent, expected the first %d and the last, whose error is %v", own.eventCount.Load(), maxCallCount, err)
 		}
 	})
 }
@@ -109,16 +118,14 @@ func TestEventBehindASlowCallEndsAtItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		charge, own, _ := newTestLimiter()
 		own.isSilent.Store(true)
-		var slowCall sync.WaitGroup
-		slowCall.Go(func() { _ = charge(time.Minute) }) // It fails like the others.
-		synctest.Wait()
+		waitForSlowCalls := occupyQueue(charge, time.Minute)
 		for _, timeout := range []time.Duration{-time.Second, outageCheckInterval / 2, outageCheckInterval * 3 / 2} {
 			startTime := time.Now()
 			if err := charge(timeout); !errors.Is(err, rpc.ErrUnavailable) || time.Since(startTime) != max(timeout, 0) {
 				t.Errorf("with a timeout of %v, the error after %v is %v, expected ErrUnavailable", timeout, time.Since(startTime), err)
 			}
 		}
-		slowCall.Wait()
+		waitForSlowCalls()
 		time.Sleep(time.Second)
 	})
 }
