@@ -63,7 +63,7 @@ func TestFilterDropsOnlyConnectionAttemptsOfListedNetworks(t *testing.T) {
 
 func TestRefusedNetworkIsBlockedUntilItsRefusalsArePaid(t *testing.T) {
 	const capacity, source = 40, "127.0.0.2"
-	inner := testutil.Must(socketloop.NewListener(testutil.Must(exclusive.Listen("127.0.0.1:0")))) // as in a frontend
+	inner := testutil.Must(socketloop.NewListener(testutil.Must(exclusive.Listen("127.0.0.1:0")), socketloop.ListenerOptions{})) // as in a frontend
 	listener := NewListener(inner, capacity)
 	defer listener.Close()
 	listener.DropRefusedNetworks(inner)
@@ -91,7 +91,7 @@ func TestRefusedNetworkIsBlockedUntilItsRefusalsArePaid(t *testing.T) {
 // The kernel sees only the load balancer's address, which all of its clients share.
 func TestNoFilterIsAttachedBehindTheProxyProtocol(t *testing.T) {
 	proxies := []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
-	inner := testutil.Must(socketloop.NewListener(NewProxyListener(listenOnLoopback(t), proxies, slog.New(slog.DiscardHandler))))
+	inner := testutil.Must(socketloop.NewListener(NewProxyListener(listenOnLoopback(t), proxies, slog.New(slog.DiscardHandler)), socketloop.ListenerOptions{}))
 	listener := NewListener(inner, 1)
 	defer listener.Close()
 	if listener.DropRefusedNetworks(inner); listener.filter != nil {

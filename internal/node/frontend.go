@@ -26,7 +26,7 @@ func (n *node) startFrontend() (*role, error) {
 	}
 	connectionCount, jobCount := divideFileDescriptors(n.config.Cluster.Validation.MaxConcurrent)
 	n.logger.Info("limits that follow from RLIMIT_NOFILE", "connections", connectionCount, "validations", jobCount)
-	if n.publicListener, err = socketloop.NewListener(n.publicListener); err != nil {
+	if n.publicListener, err = socketloop.NewListener(n.publicListener, socketloop.ListenerOptions{DelayAcknowledgements: true}); err != nil {
 		return nil, fmt.Errorf("listen.public: %w", err)
 	}
 	validator, err := n.newValidator()

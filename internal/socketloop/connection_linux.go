@@ -27,6 +27,8 @@ type connection struct {
 	isClosed, isDatagram bool
 	// hasHangup keeps the socket readable after a short read, because the end of the input has no event of its own then.
 	hasHangup bool
+	// delaysAcknowledgements is ListenerOptions.DelayAcknowledgements. Each write restores that mode.
+	delaysAcknowledgements bool
 
 	read          waitingRead
 	input, output direction
@@ -150,9 +152,13 @@ func (c *connection) Write(data []byte) (count int, err error) {
 		}
 		switch sentCount, code := transferBytes(unix.SYS_SENDTO, c.descriptor, data[count:]); code {
 		case 0:
-			if count += sentCount; count == len(data) {
-				return count, nil
+			if count += sentCount; count < len(data) {
+				continue
 			}
+			if c.delaysAcknowledgements {
+				_ = delayAcknowledgements(c.descriptor) // A failure costs only a packet.
+			}
+			return count, nil
 		case unix.EAGAIN:
 			c.output.isReady = false
 		default:

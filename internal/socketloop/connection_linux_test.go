@@ -224,7 +224,7 @@ func TestIPv6AddressesSurviveBothConversions(t *testing.T) {
 	if err != nil {
 		t.Skipf("the machine has no IPv6 loopback address: %v", err)
 	}
-	listener := testutil.Must(NewListener(inner))
+	listener := testutil.Must(NewListener(inner, ListenerOptions{}))
 	defer listener.Close()
 	closeAfterTest(t, testutil.Must(Dial(t.Context(), listener.Addr().(*net.TCPAddr).AddrPort(), time.Minute)))
 	if source := closeAfterTest(t, testutil.Must(listener.Accept())).RemoteAddr().(*net.TCPAddr); !source.IP.Equal(net.IPv6loopback) {
@@ -235,7 +235,7 @@ func TestIPv6AddressesSurviveBothConversions(t *testing.T) {
 func TestListenerReportsItsPeersAndEndsAtClose(t *testing.T) {
 	runInBothModes(t, func(t *testing.T) {
 		for _, inner := range []net.Listener{listenOnLoopback(t), struct{ net.Listener }{listenOnLoopback(t)}} {
-			listener := testutil.Must(NewListener(inner))
+			listener := testutil.Must(NewListener(inner, ListenerOptions{}))
 			peer := closeAfterTest(t, testutil.Must(net.Dial("tcp", listener.Addr().String())))
 			if actual := closeAfterTest(t, testutil.Must(listener.Accept())).RemoteAddr(); actual.String() != peer.LocalAddr().String() {
 				t.Errorf("the remote address is %v, expected %v", actual, peer.LocalAddr())

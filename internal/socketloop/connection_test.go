@@ -28,7 +28,7 @@ func dialPair(t *testing.T) (conn, peer net.Conn) {
 
 // acceptPair returns a connection from NewListener, and its other end from package net.
 func acceptPair(t *testing.T) (conn, peer net.Conn) {
-	listener := testutil.Must(NewListener(listenOnLoopback(t)))
+	listener := testutil.Must(NewListener(listenOnLoopback(t), ListenerOptions{}))
 	defer listener.Close()
 	peer = testutil.Must(net.Dial("tcp", listener.Addr().String()))
 	return closeAfterTest(t, testutil.Must(listener.Accept())), closeAfterTest(t, peer)

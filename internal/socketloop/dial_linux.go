@@ -59,9 +59,8 @@ func openSocket(remote netip.AddrPort, socketType int) (*connection, error) {
 }
 
 func (c *connection) connect(ctx context.Context, timeout time.Duration) error {
-	// Without TCP_QUICKACK, the request carries the last acknowledgement of the handshake.
-	if err := errors.Join(setOption(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, unix.Linger{Onoff: 1}),
-		setOption(c.descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, int32(0))); err != nil {
+	// The request carries the last acknowledgement of the handshake.
+	if err := errors.Join(setOption(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, unix.Linger{Onoff: 1}), delayAcknowledgements(c.descriptor)); err != nil {
 		return err
 	}
 	target := convertAddress(c.remote)

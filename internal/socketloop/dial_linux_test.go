@@ -71,3 +71,29 @@ func TestAcceptedConnectionDoesNotDelaySmallSegments(t *testing.T) {
 		return err
 	})
 }
+
+func TestListenerCanDelayAcknowledgements(t *testing.T) {
+	isDelaying := func(conn net.Conn) (isDelaying bool) {
+		controlSocket(t, conn, func(descriptor int) error {
+			isQuick, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+			isDelaying = isQuick == 0
+			return err
+		})
+		return isDelaying
+	}
+	for _, expected := range []bool{false, true} {
+		listener := testutil.Must(NewListener(listenOnLoopback(t), ListenerOptions{DelayAcknowledgements: expected}))
+		defer listener.Close()
+		closeAfterTest(t, testutil.Must(net.Dial("tcp", listener.Addr().String())))
+		conn := closeAfterTest(t, testutil.Must(listener.Accept()))
+		if actual := isDelaying(conn); actual != expected {
+			t.Errorf("a new connection delays acknowledgements: %v, expected %v", actual, expected)
+		}
+		// The kernel does the same when a delayed acknowledgement times out.
+		controlSocket(t, conn, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+		testutil.Must(conn.Write([]byte("response")))
+		if actual := isDelaying(conn); actual != expected {
+			t.Errorf("after a held response the connection delays acknowledgements: %v, expected %v", actual, expected)
+		}
+	}
+}

@@ -13,19 +13,24 @@ import (
 )
 
 // NewListener returns a listener that owns inner, whose connections must be unbuffered TCP sockets.
-func NewListener(inner net.Listener) (net.Listener, error) {
+func NewListener(inner net.Listener, options ListenerOptions) (net.Listener, error) {
 	plain, isPlain := inner.(*net.TCPListener)
 	if !isPlain {
-		return adoptingListener{inner}, nil
+		return adoptingListener{inner, options}, nil
 	}
 	socket, err := adoptSocket(plain, inner.Addr(), netip.AddrPort{})
 	if err != nil {
 		return nil, err
 	}
-	if err := setOption(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, int32(1)); err != nil { // Accepted sockets inherit it.
+	// Accepted sockets inherit these options.
+	err = setOption(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, int32(1))
+	if err == nil && options.DelayAcknowledgements {
+		err = delayAcknowledgements(socket.descriptor)
+	}
+	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("setsockopt", err), socket.Close())
 	}
-	return listener{socket}, nil
+	return listener{socket, options}, nil
 }
 
 // pollerSocket is a listener or connection of package net.
@@ -53,7 +58,10 @@ func adoptSocket(original pollerSocket, local net.Addr, remote netip.AddrPort) (
 }
 
 // listener accepts in the loop's ticks, with 2 system calls for a connection where adoptingListener takes 12.
-type listener struct{ socket *connection }
+type listener struct {
+	socket  *connection
+	options ListenerOptions
+}
 
 // Accept implements net.Listener. Its connections send no keep-alive probes, and their local address is the listener's.
 func (l listener) Accept() (net.Conn, error) {
@@ -61,7 +69,12 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConnection(descriptor, l.socket.local, source)
+	accepted, err := newConnection(descriptor, l.socket.local, source)
+	if err != nil {
+		return nil, err
+	}
+	accepted.delaysAcknowledgements = l.options.DelayAcknowledgements
+	return accepted, nil
 }
 
 func (l listener) waitForSocket() (descriptor int, source netip.AddrPort, err error) {
@@ -95,7 +108,10 @@ func (l listener) SyscallConn() (syscall.RawConn, error) { return l.socket.Sysca
 func (l listener) Addr() net.Addr { return l.socket.local }
 
 // adoptingListener moves the connections of another listener, such as one for the PROXY protocol, to the loop.
-type adoptingListener struct{ net.Listener }
+type adoptingListener struct {
+	net.Listener
+	options ListenerOptions
+}
 
 // Accept implements net.Listener.
 func (l adoptingListener) Accept() (net.Conn, error) {
@@ -103,7 +119,11 @@ func (l adoptingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Adopt(accepted)
+	adopted, err := Adopt(accepted)
+	if err == nil {
+		adopted.(*connection).delaysAcknowledgements = l.options.DelayAcknowledgements
+	}
+	return adopted, err
 }
 
 // Adopt moves an unbuffered TCP connection of package net to the loop, with its socket options. It closes original.

@@ -39,7 +39,7 @@ func ReadDatagrams(conn net.Conn, handle func(datagram []byte)) error {
 }
 
 // NewListener returns inner.
-func NewListener(inner net.Listener) (net.Listener, error) { return inner, nil }
+func NewListener(inner net.Listener, _ ListenerOptions) (net.Listener, error) { return inner, nil }
 
 // Adopt returns original.
 func Adopt(original net.Conn) (net.Conn, error) { return original, nil }

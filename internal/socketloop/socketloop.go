@@ -17,6 +17,13 @@ var ErrNoRoute = errors.New("the CA has no route to that address")
 // MaxDatagramSize exceeds every UDP payload that Ethernet carries without fragments.
 const MaxDatagramSize = 1500
 
+// ListenerOptions configures the connections of a listener.
+type ListenerOptions struct {
+	// DelayAcknowledgements lets a response within 40 ms carry the acknowledgement of its request. By default Linux sends a
+	// separate packet for the first request, and for each one after a slower response (journal/frontend-packets.md).
+	DelayAcknowledgements bool
+}
+
 // writeEachDatagram is WriteDatagrams for a connection outside the loop.
 func writeEachDatagram(conn net.Conn, count int, encode func(buffer []byte, index int) []byte) error {
 	buffer := make([]byte, 0, MaxDatagramSize)

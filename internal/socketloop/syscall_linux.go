@@ -30,6 +30,11 @@ func setOption[Value int32 | unix.Linger](descriptor int, level, name uintptr, v
 	return convertErrno(code)
 }
 
+// delayAcknowledgements lets the next output of a TCP socket carry them, if that follows within 40 ms.
+func delayAcknowledgements(descriptor int) error {
+	return setOption(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, int32(0))
+}
+
 func closeSocket(descriptor int) error {
 	_, _, code := unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
 	return convertErrno(code)

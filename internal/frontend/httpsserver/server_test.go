@@ -43,7 +43,7 @@ func startConfiguredServer(t testing.TB, config Config) *testServer {
 	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil) // for its certificate
 	certificateSource.Close()
-	listener := testutil.Must(socketloop.NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")))) // as in a frontend
+	listener := testutil.Must(socketloop.NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")), socketloop.ListenerOptions{})) // as in a frontend
 	config.TLS, config.Logger = certificateSource.TLS, slog.New(slog.DiscardHandler)
 	var serving sync.WaitGroup
 	if config.Gate == nil {

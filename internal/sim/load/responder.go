@@ -93,7 +93,7 @@ func startResponder(config *Config, accounts *accountSet) (*responder, error) {
 	}
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", target.HTTP01Listen.String())
 	if err == nil {
-		listener, err = socketloop.NewListener(listener)
+		listener, err = socketloop.NewListener(listener, socketloop.ListenerOptions{})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--http01-listen: %w", err)
