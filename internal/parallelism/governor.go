@@ -30,6 +30,8 @@ const (
 	window            = time.Second
 	targetUtilization = 0.75
 	maxUtilization    = 0.88
+	// frontendUtilization replaces targetUtilization for a Frontend with several threads (journal/frontend-switches.md).
+	frontendUtilization = 0.82
 	// Above maxSingleThreadUsage, a Frontend on one thread would save little and queue much.
 	maxSingleThreadUsage = 0.55
 	// An order queues about a dozen times, so a mean above maxMeanDelay raises the limit too.
@@ -49,7 +51,7 @@ const (
 	// Pipeline has serial stages beside parallel bursts. A stage that waits for a thread lowers the
 	// throughput while the threads are still partly idle (journal/mirror-uploads.md).
 	Pipeline
-	// Frontend is Requests without compactions. Its collections fit into the idle quarter of its threads, so it needs no
+	// Frontend is Requests without compactions. Its collections fit into the idle time of its threads, so it needs no
 	// spare one, which would cost it 3 to 10% (journal/frontend-roofline.md).
 	Frontend
 )
@@ -75,11 +77,14 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	}
 	g.smoothedUsage += (cpuTime.Seconds() - g.smoothedUsage*elapsed.Seconds()) / max(smoothingTime, elapsed).Seconds()
 	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
-	spareCount := 0
+	utilization, spareCount := targetUtilization, 0
+	if g.workload == Frontend && usage > 1 {
+		utilization = frontendUtilization
+	}
 	if g.workload != Frontend && usage > idleUsage || usage > maxSingleThreadUsage && usage <= targetUtilization {
 		spareCount = 1 // A collection or compaction that starts takes this thread, not one that serves requests.
 	}
-	needed := int(math.Ceil(usage/targetUtilization)) + spareCount
+	needed := int(math.Ceil(usage/utilization)) + spareCount
 	switch {
 	case g.delayedCount > 2, g.workload == Pipeline && g.smoothedUsage > maxPipelineUsage:
 		g.limit, g.hold = g.maxLimit, holdTime

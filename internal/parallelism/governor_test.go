@@ -39,7 +39,7 @@ func TestFrontendHasNoSpareThread(t *testing.T) {
 		{"one busy thread", window, 1, 0, 2},
 		{"busy without queueing", window, 1.9, 0, 3},
 		{"queueing", 3 * sampleInterval, 3, time.Second, 32},
-		{"settled", holdTime + 2*window, 2.9, 0, 4},
+		{"settled", holdTime + 2*window, 3.2, 0, 4},
 		{"within the band", 5 * window, 3.4, 0, 4},
 		{"above the band", 2 * window, 3.6, 0, 5},
 	})
