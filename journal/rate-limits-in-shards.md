@@ -47,7 +47,7 @@ one too few. A hold and a settlement would be exact, at two commands instead of 
 receipt becomes permanent, since either may rely on it. The remaining inexactness: a request can get 429 while another has the last event of an allowance and then fails.
 To keep that rare, an event with several other shards checks all of them before it charges any.
 
-A frontend has one call in progress for each shard, and sends what arrives meanwhile in the next. A provider's account or domain therefore costs its shard one command for
+A frontend had one call in progress for each shard, and sent what arrived meanwhile in the next; it now has [up to 8](order-calls.md). A provider's account or domain therefore costs its shard a few commands for
 each frontend and round trip, and under 2 µs for each record that an event changes.
 
 ## No loop is free, and no due replacement is refused

@@ -27,8 +27,10 @@ type connection struct {
 	isClosed, isDatagram bool
 	// hasHangup keeps the socket readable after a short read, because the end of the input has no event of its own then.
 	hasHangup bool
-	// delaysAcknowledgements is ListenerOptions.DelayAcknowledgements. Each write restores that mode.
+	// delaysAcknowledgements is ListenerOptions.DelayAcknowledgements. With it, inputTime is that of the first input since
+	// the last output, or zero.
 	delaysAcknowledgements bool
+	inputTime              time.Time
 
 	read          waitingRead
 	input, output direction
@@ -130,6 +132,9 @@ func (c *connection) receive(buffer []byte) (int, error) {
 			return 0, os.NewSyscallError("recvfrom", code)
 		case count > 0:
 			c.input.isReady = count == len(buffer) || c.hasHangup || c.isDatagram
+			if c.delaysAcknowledgements && c.inputTime.IsZero() {
+				c.inputTime = time.Now()
+			}
 			return count, nil
 		case !c.isDatagram: // A failed send has consumed the socket's error.
 			return 0, cmp.Or(c.writeError, io.EOF)
@@ -152,19 +157,25 @@ func (c *connection) Write(data []byte) (count int, err error) {
 		}
 		switch sentCount, code := transferBytes(unix.SYS_SENDTO, c.descriptor, data[count:]); code {
 		case 0:
-			if count += sentCount; count < len(data) {
-				continue
+			c.restoreAcknowledgementDelay()
+			if count += sentCount; count == len(data) {
+				return count, nil
 			}
-			if c.delaysAcknowledgements {
-				_ = delayAcknowledgements(c.descriptor) // A failure costs only a packet.
-			}
-			return count, nil
 		case unix.EAGAIN:
 			c.output.isReady = false
 		default:
 			c.writeError = os.NewSyscallError("sendto", code)
 		}
 	}
+}
+
+// restoreAcknowledgementDelay follows output. The kernel has ended the delay if the input had to wait 40 ms for that.
+func (c *connection) restoreAcknowledgementDelay() {
+	const minResponseTime = 40*time.Millisecond - tickInterval
+	if !c.inputTime.IsZero() && time.Since(c.inputTime) >= minResponseTime {
+		_ = delayAcknowledgements(c.descriptor) // A failure costs only a packet.
+	}
+	c.inputTime = time.Time{}
 }
 
 func (c *connection) checkOpen(d *direction) error {

@@ -84,13 +84,14 @@ func TestListenerCanDelayAcknowledgements(t *testing.T) {
 	for _, expected := range []bool{false, true} {
 		listener := testutil.Must(NewListener(listenOnLoopback(t), ListenerOptions{DelayAcknowledgements: expected}))
 		defer listener.Close()
-		closeAfterTest(t, testutil.Must(net.Dial("tcp", listener.Addr().String())))
+		peer := closeAfterTest(t, testutil.Must(net.Dial("tcp", listener.Addr().String())))
 		conn := closeAfterTest(t, testutil.Must(listener.Accept()))
 		if actual := isDelaying(conn); actual != expected {
 			t.Errorf("a new connection delays acknowledgements: %v, expected %v", actual, expected)
 		}
-		// The kernel does the same when a delayed acknowledgement times out.
-		controlSocket(t, conn, func(descriptor int) error { return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+		testutil.Must(peer.Write([]byte{0}))
+		testutil.Must(conn.Read(make([]byte, 1)))
+		time.Sleep(300 * time.Millisecond) // The longest delay of an acknowledgement is 200 ms.
 		testutil.Must(conn.Write([]byte("response")))
 		if actual := isDelaying(conn); actual != expected {
 			t.Errorf("after a held response the connection delays acknowledgements: %v, expected %v", actual, expected)
