@@ -316,17 +316,31 @@ func TestReserveTakesOverFromALostCA(t *testing.T) {
 	t.Parallel()
 	k := startKeyChange(t)
 	k.addReserves("")
+	k.RetryRequests = true
 	ctx, subscriber := t.Context(), k.NewSubscriber(t)
 	issued, order := k.obtainFrom(oldCAID, subscriber, "issued.test"), testutil.Must(subscriber.PrepareOrder(ctx, "stranded.test"))
-	lostNames := k.ListNames(config.RoleSequencer, config.RoleReader)
+	compromised := k.obtainFrom(oldCAID, subscriber, "compromised.test")
+	signer := testutil.Must(acmeclient.NewAccount(compromised.Key))
+	testutil.RequireNoError(t, subscriber.Client.RevokeCertificate(ctx, signer, compromised.Certificate.Raw, sequencerapi.ReasonKeyCompromise))
+	lostNames, readers, frontends := k.ListNames(config.RoleSequencer, config.RoleReader), k.ListNames(config.RoleReader), k.ListNames(config.RoleFrontend)
 	k.KillNodes(lostNames...)
 	testutil.Must(subscriber.Client.Post(ctx, subscriber.Account, order.Finalize, newFinalizeRequest(issued.Key, "stranded.test"), nil))
 
 	reloadNodes(t, k.Cluster, slices.DeleteFunc(k.activateSecondCA(), func(name string) bool { return slices.Contains(lostNames, name) })...)
 	k.WaitUntilReady(k.listNodesOfSecondCA()...)
-	k.runOnFrontend(1, "may lack its blocked keys", "set-shares", newCAID+"=100")
-	k.setNewShare(100, "--force")
+	k.KillNodes(frontends...) // Only the readers' disks have the blocked key now.
+	k.StartNodes(frontends...)
+	waitForCondition(t, "frontend-1 runs", func() bool { return k.GetStatus("frontend-1").Reason == "waiting for a reader" })
+	k.runOnFrontend(1, "may lack blocked keys of CA "+oldCAID, "set-shares", newCAID+"=100")
+	k.StartNodes(readers...)
+	waitForCondition(t, "the readers run", func() bool {
+		return !slices.ContainsFunc(readers, func(name string) bool { return k.GetStatus(name).Details == nil })
+	})
+	k.setNewShare(100)
+	k.StopNodes(readers...)
 	k.retireFirstCA()
+	k.StopNodes(frontends...)
+	k.StartNodes(frontends...)
 	k.RunCommand("status", "--config", k.GetNode("frontend-1").ConfigFile, "--wait", testcluster.Timeout.String())
 
 	waitForCondition(t, "the order that waited for the lost CA is invalid", func() bool {
@@ -334,6 +348,7 @@ func TestReserveTakesOverFromALostCA(t *testing.T) {
 		testutil.Must(subscriber.Client.Post(ctx, subscriber.Account, order.URL, nil, &current))
 		return current.Status == acme.StatusInvalid
 	})
+	checkRefusal(t, finalizeWithKey(ctx, subscriber, compromised.Key), acme.BadCSR, "compromised")
 	checkEqual(t, "the renewal is due", k.isRenewalDue(issued), true)
 	checkEqual(t, "the issuer of the renewal", k.replaceCertificate(issued).Issuer.String(), newCAID)
 	checkRefusal(t, subscriber.Client.RevokeCertificate(ctx, subscriber.Account, issued.Certificate.Raw, 0), acme.Unauthorized, "is retired")

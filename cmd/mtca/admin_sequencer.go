@@ -50,6 +50,6 @@ func (c *nextLogCommand) Run(ctx context.Context) error {
 	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.MoveToNextLog, request); err != nil {
 		return err
 	}
-	fmt.Printf("Log %d is closed. Set sequencer.log_number in the cluster file to the current log.\n", c.From)
+	fmt.Printf("Log %d is closed. Set this CA's sequencer.log_number in the cluster file to the current log.\n", c.From)
 	return nil
 }

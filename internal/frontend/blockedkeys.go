@@ -2,8 +2,10 @@ package frontend
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -188,6 +190,52 @@ func (f *Frontend) fetchAnyHead(e *exchange) (_ *issuer, head *sequencerapi.Head
 		}
 	}
 	return nil, nil, err
+}
+
+// transferBlockedKeys gives target, before its first share, every key that this frontend or a reader of another active CA has.
+// That CA's sequencer may be lost, and so copy nothing. After an error, target has the keys that could be read.
+func (f *Frontend) transferBlockedKeys(settings *activeSettings, target *issuer) (failures error) {
+	for index := range settings.issuers {
+		if source := &settings.issuers[index]; source.isActive() && index != target.index {
+			if err := f.readStoredKeys(source); err != nil {
+				failures = errors.Join(failures, fmt.Errorf("CA %v may lack blocked keys of CA %v: %w", target.ID, source.ID, err))
+			}
+		}
+	}
+	var keys []sequencerapi.BlockedKey
+	for hash := range f.blockedKeys.hashes.Range {
+		keys = append(keys, sequencerapi.BlockedKey{Hash: hash.(mtc.Hash)})
+	}
+	for chunk := range slices.Chunk(keys, sequencerapi.MaxCopiedKeys) {
+		if _, err := sequencerapi.BlockKeys.Call(&target.routes.Sequencer, &sequencerapi.BlockKeysRequest{Keys: chunk}, ruleTimeout); err != nil {
+			return errors.Join(failures, fmt.Errorf("CA %v has not stored the blocked keys: %w", target.ID, err))
+		}
+	}
+	return failures
+}
+
+// readStoredKeys adds the keys of ca to the set. Only one reader may have a key, so it asks them all. One that fails matters
+// only while the sequencer, which would copy that key itself, does not respond.
+func (f *Frontend) readStoredKeys(ca *issuer) (failures error) {
+	for _, reader := range ca.ReaderMembers {
+		request := &readerapi.BlockedKeysRequest{AcceptsStale: true}
+		for isComplete := false; !isComplete; {
+			keys, err := readerapi.ListBlockedKeys.Call(reader, request, responseTimeout)
+			if failures = errors.Join(failures, err); err != nil {
+				break
+			}
+			for _, hash := range keys.Hashes {
+				f.blockedKeys.add(hash)
+			}
+			request.Start, isComplete = keys.Next, len(keys.Hashes) < readerapi.MaxListedKeys
+		}
+	}
+	if failures != nil {
+		if _, err := sequencerapi.GetHead.Call(&ca.routes.Sequencer, &sequencerapi.HeadRequest{}, responseTimeout); err == nil {
+			return nil
+		}
+	}
+	return failures
 }
 
 func newBlockedAccountProblem() *acme.Problem {

@@ -27,7 +27,7 @@ const (
 // ShareChange replaces all shares. A CA that it omits gets none.
 type ShareChange struct {
 	Shares []Share `json:"shares"`
-	// SkipsCheck omits Config.CheckCA.
+	// SkipsCheck ignores the failures of Config.CheckCA and of transferBlockedKeys.
 	SkipsCheck bool `json:"skips_check"`
 }
 
@@ -160,12 +160,15 @@ func (f *Frontend) setShares(ctx context.Context, change *ShareChange) (*ShareLi
 	}
 	var failures error
 	for _, index := range addedIndexes {
-		if !change.SkipsCheck && f.config.CheckCA != nil {
+		if f.config.CheckCA != nil {
 			failures = errors.Join(failures, f.config.CheckCA(index))
 		}
+		if failures == nil || change.SkipsCheck {
+			failures = f.transferBlockedKeys(settings, &settings.issuers[index])
+		}
 	}
-	if failures != nil {
-		return nil, fmt.Errorf("nothing was changed (--force skips this check): %w", failures)
+	if failures != nil && !change.SkipsCheck {
+		return nil, fmt.Errorf("the shares are unchanged (--force skips this check): %w", failures)
 	}
 	err := f.storeRuleChange(ctx, rules)
 	return f.ListShares(), err

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -84,31 +82,16 @@ func (n *node) listFrontendCAs(cluster *config.Cluster, policy *verify.Policy) (
 
 // checkCAIsPrepared is frontend.Config.CheckCA. It ignores unreachable nodes, which mtca status reports.
 func (n *node) checkCAIsPrepared(caIndex int) error {
-	cluster := n.currentConfig.Load().Cluster
-	id, statuses := cluster.GetCA(caIndex).ID.TrustAnchorID, n.collectClusterStatus()
+	id, statuses := n.currentConfig.Load().Cluster.GetCA(caIndex).ID.TrustAnchorID, n.collectClusterStatus()
 	var problems []error
-	keyCounts := make(map[mtc.TrustAnchorID]int)
 	for _, status := range statuses {
 		usesCAs := status.Role == config.RoleFrontend || status.Role == config.RoleShard || status.Role == config.RoleSequencer
 		if usesCAs && status.IsReachable() && !slices.Contains(status.Configuration.ActiveCAs, id) {
 			problems = append(problems, fmt.Errorf("%s has not loaded a cluster file in which CA %v is active", status.Name, id))
 		}
-		if status.Role == config.RoleSequencer && status.IsReachable() {
-			var details sequencer.Status
-			encoded, err := json.Marshal(status.Details)
-			problems = append(problems, cmp.Or(err, json.Unmarshal(encoded, &details)))
-			keyCounts[status.CAID] = max(keyCounts[status.CAID], details.BlockedKeyCount)
-		}
 	}
 	for _, role := range []config.Role{config.RoleSequencer, config.RoleReader} {
 		problems = append(problems, nodeapi.CheckRoleOfCA(statuses, role, id))
-	}
-	for _, other := range cluster.ListActiveCAs() {
-		if count, isKnown := keyCounts[other.ID.TrustAnchorID]; !isKnown && other.Index != caIndex {
-			problems = append(problems, fmt.Errorf("no sequencer replica of CA %v responds, so CA %v may lack its blocked keys", other.ID, id))
-		} else if count > keyCounts[id] {
-			problems = append(problems, fmt.Errorf("CA %v has %d of the %d blocked keys of CA %v", id, keyCounts[id], count, other.ID))
-		}
 	}
 	return errors.Join(problems...)
 }

@@ -167,6 +167,17 @@ func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, re
 		keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Position >= request.Start }):]
 		return keys[:min(len(keys), readerapi.MaxListedKeys)]
 	}
+	replyWithKeys := func(v *view, age time.Duration) {
+		blocked := &readerapi.BlockedKeys{AgeNanoseconds: int64(age), Next: request.Start}
+		for _, event := range listKeys(v) {
+			blocked.Hashes, blocked.Next = append(blocked.Hashes, event.BlockedKey.Hash), event.Position+1
+		}
+		reply(blocked, nil)
+	}
+	if request.AcceptsStale {
+		replyWithKeys(r.view.Load(), 0)
+		return
+	}
 	r.waitForView(r.keyWaiters, func(v *view) bool {
 		return v.head.NextEvent >= request.MinEvent && (!request.Wait || len(listKeys(v)) > 0)
 	}, func(*view) {
@@ -180,10 +191,6 @@ func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, re
 			reply(nil, errCatchingUp)
 			return
 		}
-		blocked := &readerapi.BlockedKeys{AgeNanoseconds: int64(age), Next: request.Start}
-		for _, event := range listKeys(v) {
-			blocked.Hashes, blocked.Next = append(blocked.Hashes, event.BlockedKey.Hash), event.Position+1
-		}
-		reply(blocked, nil)
+		replyWithKeys(v, age)
 	})
 }

@@ -29,7 +29,6 @@ type Status struct {
 	LandmarkSize  uint64 `json:"landmark_size"`
 	// UnscannedKeyCount is the number of blocked keys whose other certificates may not be revoked yet.
 	UnscannedKeyCount int `json:"unscanned_key_count"`
-	BlockedKeyCount   int `json:"blocked_key_count"`
 	// LastExpiry is when the last certificate of any log expires. It is zero before the first.
 	LastExpiry time.Time `json:"last_expiry,omitzero"`
 	// Mirrors is empty except on the leader.
@@ -75,8 +74,7 @@ func (s *Sequencer) updateStatus() {
 	status.Reason, status.Halted = s.state.GetHaltReason(), s.state.GetHaltReason() != "" && s.replica.Status().HasAppliedFloor
 	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = s.state.GetLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
 	status.Landmark, status.LandmarkSize = landmark.Number, landmark.Size
-	status.BlockedKeyCount = len(s.state.GetEvents().BlockedKeys)
-	status.UnscannedKeyCount = status.BlockedKeyCount - s.state.GetScannedKeyCount()
+	status.UnscannedKeyCount = len(s.state.GetEvents().BlockedKeys) - s.state.GetScannedKeyCount()
 	if notAfter := s.state.GetMaxNotAfter(); notAfter != 0 {
 		status.LastExpiry = time.Unix(notAfter, 0).UTC()
 	}

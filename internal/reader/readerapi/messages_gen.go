@@ -93,8 +93,8 @@ func (z *BlockedKeys) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedKeysRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
@@ -106,6 +106,7 @@ func (z *BlockedKeysRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MinEvent")
 		return
 	}
+	o = msgp.AppendBool(o, z.AcceptsStale)
 	return
 }
 
@@ -142,6 +143,14 @@ func (z *BlockedKeysRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsStale, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsStale")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,7 +165,7 @@ func (z *BlockedKeysRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedKeysRequest) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + msgp.BoolSize + z.MinEvent.Msgsize()
+	s = 1 + z.Start.Msgsize() + msgp.BoolSize + z.MinEvent.Msgsize() + msgp.BoolSize
 	return
 }
 

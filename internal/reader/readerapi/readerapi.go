@@ -117,6 +117,8 @@ type BlockedKeysRequest struct {
 	Start    sequencerapi.EventPosition
 	Wait     bool                       // wait for a key if there is none
 	MinEvent sequencerapi.EventPosition // as in StatusRequest
+	// AcceptsStale asks for the stored keys at once, even without a sequencer. The reply then has no age.
+	AcceptsStale bool
 }
 
 // MaxListedKeys bounds BlockedKeys.Hashes. It is part of the protocol.

@@ -239,7 +239,7 @@ func (s *Service) Recover(ctx context.Context, request *RecoveryRequest) (result
 				return results, err
 			}
 		case status.WaitReason == "":
-			return append(results, fmt.Sprintf("The sequencer continues with log %d. Set sequencer.log_number in the cluster file to that number.", status.LogNumber)), nil
+			return append(results, fmt.Sprintf("The sequencer continues with log %d. Set this CA's sequencer.log_number in the cluster file to that number.", status.LogNumber)), nil
 		case waitCount >= maxWaitCount:
 			return results, errors.New(status.WaitReason)
 		default:

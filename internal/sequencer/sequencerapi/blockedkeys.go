@@ -5,7 +5,7 @@ import "heliotrope.example/mtca/internal/rpc"
 //msgp:vartuple BlockKeysRequest BlockKeysReply
 
 // BlockKeys commits the keys that another CA of the cluster has blocked.
-var BlockKeys = rpc.NewMethod[BlockKeysRequest, BlockKeysReply](290, "sequencer.BlockKeys", rpc.RoleSequencer)
+var BlockKeys = rpc.NewMethod[BlockKeysRequest, BlockKeysReply](290, "sequencer.BlockKeys", rpc.RoleSequencer, rpc.RoleFrontend)
 
 // MaxCopiedKeys bounds BlockKeysRequest.Keys.
 const MaxCopiedKeys = 4096
