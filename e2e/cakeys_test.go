@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json/v2"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,17 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/alecthomas/kong"
-	"golang.org/x/sync/errgroup"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/sim/check"
-	"heliotrope.example/mtca/internal/sim/history"
-	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -123,37 +115,14 @@ func (k *keyChange) isRenewalDue(certificate *testcluster.Certificate) bool {
 	return testutil.Must(certificate.Owner.Client.FetchRenewalInfo(k.t.Context(), formatCertificateID(certificate))).SuggestedWindow.End.Before(time.Now())
 }
 
-// startRecordedLoad returns a function that stops the load, requires that no order failed, and checks the history against the logs of both CAs.
+// startRecordedLoad returns a function that stops the load, and checks its history against the logs of both CAs.
 func (k *keyChange) startRecordedLoad() (finish func()) {
-	t, directory := k.t, k.t.TempDir()
-	settings := load.Config{Progress: io.Discard, History: testutil.Must(history.Create(directory, "clients"))}
-	testutil.Must(kong.Must(&settings.Workload).Parse([]string{"--rate=30", "--accounts=10", "--warm-up=1s", "--duration=10m", "--retry", "--landmark-fraction=0.2"}))
-	settings.FillFromEndpoints(k.Endpoints)
-	generator := testutil.Must(load.New(settings))
-	t.Cleanup(func() { _ = generator.Close() })
-	testutil.RequireNoError(t, errors.Join(generator.Prepare(t.Context()), generator.PrepareStock(t.Context(), time.Minute)))
-	ctx, stop := context.WithCancel(t.Context())
-	var run errgroup.Group
-	var report *load.Report
-	run.Go(func() (err error) {
-		report, err = generator.Run(ctx)
-		return err
-	})
-	t.Cleanup(func() { _ = run.Wait() })
+	checkHistory := startRecordedLoad(k.t, k.Cluster, "--landmark-fraction=0.2")
 	return func() {
-		stop()
-		testutil.RequireNoError(t, errors.Join(run.Wait(), generator.Reread(t.Context()), settings.History.Close()))
-		if report.Orders.CountMisses() > 0 || report.WrongAnswers > 0 {
-			t.Errorf("%d orders failed, and %d responses were wrong: %v", report.Orders.CountMisses(), report.WrongAnswers, report.Examples)
-		}
-		input := check.Config{History: directory, Trust: k.TrustConfig, Timeout: testcluster.Timeout, FurtherReaders: map[string]string{newCAID: k.getLogURL()}}
-		input.Readers, input.Mirrors = k.ListLogServers()
-		summary := testutil.Must(check.Run(t.Context(), input))
-		verdicts := slices.DeleteFunc(summary.Evaluate(false), func(verdict check.Verdict) bool { return verdict.Promise == check.Latency })
-		testutil.RequireNoError(t, errors.Join(check.WriteVerdicts(t.Output(), verdicts), check.JoinFailures(verdicts)))
+		summary := checkHistory(map[string]string{newCAID: k.getLogURL()})
 		for number, log := range summary.Logs {
-			if t.Logf("Log %d has %d recorded certificates.", number, log.ReceivedCount); log.ReceivedCount == 0 || len(summary.Logs) != 2 {
-				t.Error("expected recorded certificates in one log of each CA")
+			if k.t.Logf("Log %d has %d recorded certificates.", number, log.ReceivedCount); log.ReceivedCount == 0 || len(summary.Logs) != 2 {
+				k.t.Error("expected recorded certificates in one log of each CA")
 			}
 		}
 	}

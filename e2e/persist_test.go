@@ -53,6 +53,7 @@ func TestDNSPersist(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, testcluster.WithSettings(t, "[acme]\ncaa_identity = \"CA.Example.test\"\n")) // Records have it in lower case.
 	s.CAAIdentity = "ca.example.test"
+	defer startRecordedLoad(t, s.Cluster)(nil)
 	requireCertificate := func(t *testing.T, chain []byte, names ...string) {
 		_, err := testcluster.VerifyPEM(s.NewVerifier(t), chain, names...)
 		testutil.RequireNoError(t, err)
@@ -117,6 +118,14 @@ func TestDNSPersist(t *testing.T) {
 		late := s.newPersistAccount(t, "late.test", fmt.Sprint("; persistUntil=", time.Now().Add(time.Minute).Unix()))
 		_, err := late.PrepareOrder(t.Context(), "late.test")
 		checkRefusal(t, err, acme.IncorrectResponse, "persists until")
+	})
+	t.Run("a deleted record authorizes no further validation", func(t *testing.T) {
+		owner := s.newPersistAccount(t, "withdrawn.test", "; policy=wildcard")
+		owner.obtain(t, "withdrawn.test")
+		value := fmt.Sprintf("%q", s.CAAIdentity+"; accounturi="+owner.url+"; policy=wildcard")
+		testutil.RequireNoError(t, testdns.ControlClient{URL: s.DNSControlURL}.RemoveRecord(t.Context(), "_validation-persist.withdrawn.test", "TXT", value))
+		_, err := owner.PrepareOrder(t.Context(), "*.withdrawn.test")
+		checkRefusal(t, err, acme.IncorrectResponse, "no TXT record")
 	})
 	t.Run("CAA selects the method", func(t *testing.T) {
 		for index, method := range []string{"dns-persist-01", "ca-tbr-22", "dns-01"} {

@@ -32,7 +32,7 @@ func runRoutineChange(t *testing.T, cluster *testcluster.Cluster, nodeName strin
 func TestRoutineChangesUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
-	load, ctx := cluster.StartLoad(t, false), t.Context()
+	checkHistory, load, ctx := startRecordedLoad(t, cluster), cluster.StartLoad(t, false), t.Context()
 	runChange := func(expectedCode int, expectedText string, arguments ...string) {
 		t.Helper()
 		runRoutineChange(t, cluster, "frontend-2", expectedCode, expectedText, arguments...)
@@ -76,6 +76,7 @@ func TestRoutineChangesUnderLoad(t *testing.T) {
 	runChange(1, "there is no rule", "unblock", "--name=good.test")
 	runChange(0, `"rules": []`, "list-rules", "--json")
 	cluster.WaitUntilLogged(load.Stop())
+	checkHistory(nil)
 }
 
 func TestConcurrentRuleChangesAreAllKept(t *testing.T) {

@@ -29,6 +29,8 @@ type adminCommand struct {
 	ListRules        listRulesCommand        `cmd:"" help:"List what set-limit and block have stored."`
 	SuspendAccount   suspendAccountCommand   `cmd:"" help:"Reject all requests of an account."`
 	ResumeAccount    resumeAccountCommand    `cmd:"" help:"End the suspension of an account."`
+	ListFailingNames listFailingNamesCommand `cmd:"" help:"List the names that an account fails to validate, and which are paused."`
+	ResumeNames      resumeNamesCommand      `cmd:"" help:"Resume the paused names of an account."`
 	SetShares        setSharesCommand        `cmd:"" help:"Divide the names among the active CAs."`
 	ListShares       listSharesCommand       `cmd:"" help:"List the CAs with their states and shares."`
 	NextLog          nextLogCommand          `cmd:"" help:"Close the current log and continue with the next log number."`

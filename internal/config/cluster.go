@@ -117,8 +117,10 @@ func NewCluster() *Cluster {
 		CA:         CA{SignatureScheme: mtc.SchemeMLDSA44, MirrorQuorum: 3},
 		ACME:       ACME{EvidenceRetentionDays: defaultEvidenceRetentionDays},
 		RateLimits: quota.NewDefaultLimits(),
-		Validation: Validation{HTTP01Port: validation.DefaultHTTPPort, TLSPort: validation.DefaultTLSPort, MaxConcurrent: validation.DefaultMaxConcurrent},
-		Sequencer:  Sequencer{LogNumber: 1, LandmarkInterval: Duration{time.Hour}},
+		Validation: Validation{
+			HTTP01Port: validation.DefaultHTTPPort, TLSPort: validation.DefaultTLSPort, MaxConcurrent: validation.DefaultMaxConcurrent, PauseAfterDays: defaultPauseAfterDays,
+		},
+		Sequencer: Sequencer{LogNumber: 1, LandmarkInterval: Duration{time.Hour}},
 	}
 }
 

@@ -7,14 +7,18 @@ import (
 	"strings"
 )
 
+// defaultPauseAfterDays is three times the longest lifetime of a certificate, so no paused name has one that could be renewed.
+const defaultPauseAfterDays = 21
+
 // Validation holds the settings of domain validation and CAA checking.
 type Validation struct {
-	Resolvers     []string       `toml:"resolvers" comment:"HOST:PORT of recursive DNS resolvers, which must validate DNSSEC."`
-	HTTP01Port    int            `toml:"http01_port" comment:"Port of http-01 validation. A public CA must use 80."`
-	TLSPort       int            `toml:"tls_port" comment:"Port of tls-alpn-01 validation and of redirects to HTTPS. A public CA must use 443."`
-	AllowedRanges []netip.Prefix `toml:"allowed_ranges" comment:"Loopback, private or other reserved address ranges that validation may connect to. Empty for a public CA."`
-	MaxConcurrent int            `toml:"max_concurrent" comment:"Validations that one node performs at once. Each holds a file descriptor."`
-	RequireIPv6   *bool          `toml:"require_ipv6,omitempty" comment:"Whether frontends and perspectives have IPv6, so that a missing route is their own failure. The default is true for a public CA."`
+	Resolvers      []string       `toml:"resolvers" comment:"HOST:PORT of recursive DNS resolvers, which must validate DNSSEC."`
+	HTTP01Port     int            `toml:"http01_port" comment:"Port of http-01 validation. A public CA must use 80."`
+	TLSPort        int            `toml:"tls_port" comment:"Port of tls-alpn-01 validation and of redirects to HTTPS. A public CA must use 443."`
+	AllowedRanges  []netip.Prefix `toml:"allowed_ranges" comment:"Loopback, private or other reserved address ranges that validation may connect to. Empty for a public CA."`
+	MaxConcurrent  int            `toml:"max_concurrent" comment:"Validations that one node performs at once. Each holds a file descriptor."`
+	PauseAfterDays int            `toml:"pause_after_days" comment:"A name is paused for an account once its validation has failed on this many days without a success. 0 pauses none."`
+	RequireIPv6    *bool          `toml:"require_ipv6,omitempty" comment:"Whether frontends and perspectives have IPv6, so that a missing route is their own failure. The default is true for a public CA."`
 }
 
 // RequiresIPv6 returns validation.require_ipv6 or its default.
@@ -37,6 +41,7 @@ func (v *Validation) check(problems *checker) {
 	requireRange(problems, "validation.http01_port", v.HTTP01Port, 1, 65535)
 	requireRange(problems, "validation.tls_port", v.TLSPort, 1, 65535)
 	requireRange(problems, "validation.max_concurrent", v.MaxConcurrent, 1, 1<<20)
+	requireRange(problems, "validation.pause_after_days", v.PauseAfterDays, 0, 1000)
 }
 
 func checkResolvers(problems *checker, key string, resolvers []string) {

@@ -264,6 +264,7 @@ func newConcurrentRestrictionProblem() *acme.Problem {
 // storeAccount adds updateID to next, stores it if its version is current, and returns the current account.
 func (f *Frontend) storeAccount(e *exchange, next *shardapi.Account, updateID uint64) (*shardapi.Account, error) {
 	next.UpdateIDs = append([]uint64{updateID}, next.UpdateIDs[:min(len(next.UpdateIDs), maxUpdateIDCount-1)]...)
+	next.FailureHashes = nil // The shard keeps its own.
 	reply, err := shardapi.UpdateAccount.Call(f.getShard(next.ID.Shard()), next, e.getTimeout())
 	if err != nil {
 		return nil, err

@@ -196,10 +196,15 @@ func (f *Frontend) newValidationJob(
 						return stored, nil
 					}
 					reservation.CountFailure() // first, so that no crash leaves a stored failure uncounted
+				} else if err := f.endStreak(owner, identifier); err != nil {
+					return nil, err
 				}
 				current, err := f.recordValidation(id, result, evidence, commitTimeout)
 				if err == nil {
 					reservation.ReportSuccess(id.Order.Shard())
+					if result.Stage == shardapi.ValidationFailed && current.Validation.Stage == shardapi.ValidationFailed {
+						f.extendStreak(owner, identifier)
+					}
 				}
 				return current, err
 			}, nil

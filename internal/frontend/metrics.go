@@ -15,6 +15,7 @@ type metrics struct {
 	requests        *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
 	validations     *prometheus.CounterVec
+	pausedOrders    prometheus.Counter
 	// series holds the resolved metrics of each seriesKey, because a lookup by labels is slow.
 	series sync.Map
 }
@@ -42,6 +43,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		validations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "mtca_frontend_validations_total", Help: "Completed validations by challenge type and result.",
 		}, []string{"type", "result"}),
+		pausedOrders: factory.NewCounter(prometheus.CounterOpts{
+			Name: "mtca_frontend_paused_orders_total", Help: "New orders that were rejected for a paused name.",
+		}),
 	}
 }
 

@@ -58,6 +58,7 @@ func (f *Frontend) RegisterOperations(server *admin.Server) {
 		return f.ListShares(), err
 	})
 	SetSuspended.Handle(server, f.setSuspended)
+	f.registerPauseOperations(server)
 }
 
 func (f *Frontend) fetchReferencedAccount(reference string) (*account, error) {

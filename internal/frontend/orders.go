@@ -33,6 +33,9 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if problem != nil {
 		return problem
 	}
+	if err := f.checkPauses(e, identifiers); err != nil {
+		return err
+	}
 	order := shardapi.Order{Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces}
 	createdAt := f.config.Clock.Now().Add(-time.Since(e.startTime)) // The wait for admission counts as latency.
 	shard, working := settings.quota.SelectShard(shardapi.PlaceByName(identifiers[0]), settings.OrderShardCount)

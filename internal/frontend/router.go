@@ -34,6 +34,8 @@ type endpoint struct {
 	// allowsStaleKeys marks a resource that is served with an outdated list of blocked keys, so that certificates can be
 	// downloaded while the sequencer is down. It must be public, or part of such a download.
 	allowsStaleKeys bool
+	// isPage marks a resource for a browser, whose POST has no JWS.
+	isPage bool
 }
 
 var endpoints = map[string]endpoint{
@@ -52,6 +54,7 @@ var endpoints = map[string]endpoint{
 	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
 	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, allowsStaleKeys: true},
 	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
+	pathResume:        {handle: (*Frontend).serveResumePage, hasResource: true, class: classLookup, isPage: true},
 }
 
 // Serve is an httpsserver.Handler.
@@ -106,6 +109,7 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	case e.Method == http.MethodPost && target.class == classNewOrder && f.isBacklogFull():
 		f.rejectForFullBacklog(e)
 		return nil
+	case e.Method == http.MethodPost && target.isPage:
 	case e.Method == http.MethodPost:
 		if message, err = parseRequest(e); err != nil {
 			return err

@@ -25,6 +25,7 @@ const (
 	pathLandmark      = "/landmark-cert" // /ORDER
 	pathAuthorization = "/authz"         // /ORDER/INDEX
 	pathChallenge     = "/challenge"     // /ORDER/INDEX/TYPE
+	pathResume        = "/resume"        // /ACCOUNT/SECRET
 )
 
 // urlSet builds absolute URLs.

@@ -128,6 +128,7 @@ func (n *node) newFrontendSettings(cluster *config.Cluster, nodeKeys *keys) (fro
 		OrderShardCount:   cluster.CountOrderShards(),
 		Frontends:         n.getCallers(cluster.ListRole(config.RoleFrontend)),
 		Limits:            cluster.RateLimits,
+		PauseAfterDays:    cluster.Validation.PauseAfterDays,
 		Meta: acme.DirectoryMeta{
 			TermsOfService: cluster.ACME.TermsOfService, Website: cluster.ACME.Website,
 			CAAIdentities: cluster.ACME.ListCAAIdentities(), ExternalAccountRequired: cluster.ACME.ExternalAccountRequired,

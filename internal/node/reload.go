@@ -20,7 +20,7 @@ func (n *node) isReloadable(key string) bool {
 	case "log_level", "storage.safe_to_prune_before", "mirror", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
 		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations", "ca.state", "ca.public_key",
-		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
+		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required", "validation.pause_after_days":
 		return true
 	}
 	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.") || strings.HasPrefix(key, "cosigners.")

@@ -96,6 +96,7 @@ func (s *Shard) reportReadError(err error) error {
 
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerAccountHandlers(mux)
+	s.registerFailureHandlers(mux)
 	s.registerKeyMarkHandlers(mux)
 	s.registerLimitHandlers(mux)
 	createOrder := newHandler(s, s.prepareOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {

@@ -63,7 +63,7 @@ func NormalizeSubject(kind Kind, subject string) (string, error) {
 	expected := subject
 	switch accountURL, name, hasName := strings.Cut(subject, " "); kind {
 	case AccountsPerAddress, CertificatesPerDomain:
-		identifier := parseIdentifier(strings.TrimSuffix(subject, "/48"))
+		identifier := ParseIdentifier(strings.TrimSuffix(subject, "/48"))
 		if strings.Contains(identifier.Value, "/") || kind == AccountsPerAddress && identifier.Type != acme.IdentifierIP {
 			return "", fmt.Errorf("expected an IPv4 address, an IPv6 /48 or, in %s, a registered domain", CertificatesPerDomain)
 		}
@@ -71,7 +71,7 @@ func NormalizeSubject(kind Kind, subject string) (string, error) {
 	case CertificatesPerNameSet:
 		var identifiers []acme.Identifier
 		for name := range strings.SplitSeq(subject, ",") {
-			identifiers = append(identifiers, parseIdentifier(name))
+			identifiers = append(identifiers, ParseIdentifier(name))
 		}
 		expected = FormatNameSet(profile.NormalizeIdentifiers(identifiers))
 	default:
@@ -79,14 +79,14 @@ func NormalizeSubject(kind Kind, subject string) (string, error) {
 			return "", fmt.Errorf("expected an account URL, followed in %s by a space and a name", FailedValidations)
 		}
 		if hasName {
-			expected = FormatValidation(accountURL, parseIdentifier(name))
+			expected = FormatValidation(accountURL, ParseIdentifier(name))
 		}
 	}
 	return expected, nil
 }
 
-// parseIdentifier returns a name or an address that an operator typed in the form that orders hold.
-func parseIdentifier(text string) acme.Identifier {
+// ParseIdentifier returns a name or an address that an operator typed in the form that orders hold.
+func ParseIdentifier(text string) acme.Identifier {
 	text = strings.TrimSpace(text)
 	if address, err := netip.ParseAddr(text); err == nil {
 		return acme.Identifier{Type: acme.IdentifierIP, Value: address.Unmap().String()}

@@ -33,6 +33,8 @@ type Account struct {
 	UpdateIDs []uint64
 	// Suspended is set by an operator, and unlike Deactivated is reversible.
 	Suspended bool
+	// FailureHashes is the ascending FailureHash of each FailureStreak of the account. UpdateAccount does not change it.
+	FailureHashes []byte
 }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts

@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
@@ -32,6 +32,7 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.UpdateIDs[za0006])
 	}
 	o = msgp.AppendBool(o, z.Suspended)
+	o = msgp.AppendBytes(o, z.FailureHashes)
 	return
 }
 
@@ -158,6 +159,14 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FailureHashes, bts, err = msgp.ReadBytesBytes(bts, z.FailureHashes)
+		if err != nil {
+			err = msgp.WrapError(err, "FailureHashes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,7 +185,7 @@ func (z *Account) Msgsize() (s int) {
 	for za0005 := range z.Contact {
 		s += msgp.StringPrefixSize + len(z.Contact[za0005])
 	}
-	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size)) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.FailureHashes)
 	return
 }
 
@@ -1759,6 +1768,172 @@ func (z *Exemption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Exemption) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FailureHash) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FailureHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FailureHash) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (4 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FailureRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.Account)[:])
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendBytes(o, (z.Token)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FailureRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Account)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Account")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Token)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FailureRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FailureStreak) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendBytes(o, (z.Token)[:])
+	o = msgp.AppendInt(o, z.DayCount)
+	o = msgp.AppendInt64(o, z.FirstTime)
+	o = msgp.AppendInt64(o, z.LastTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FailureStreak) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Token)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DayCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DayCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FailureStreak) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.IntSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -4674,6 +4849,142 @@ func (z *StoreRulesRequest) Msgsize() (s int) {
 		s += z.List.Rules[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StreakList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Streaks)))
+	for za0001 := range z.Streaks {
+		o, err = z.Streaks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Streaks", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StreakList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Streaks")
+			return
+		}
+		if cap(z.Streaks) >= int(zb0002) {
+			z.Streaks = (z.Streaks)[:zb0002]
+		} else {
+			z.Streaks = make([]FailureStreak, zb0002)
+		}
+		for za0001 := range z.Streaks {
+			bts, err = z.Streaks[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Streaks", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StreakList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Streaks {
+		s += z.Streaks[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StreakSelection) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Account)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0002 := range z.Hashes {
+		o = msgp.AppendBytes(o, (z.Hashes[za0002])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StreakSelection) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Account)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Account")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes")
+			return
+		}
+		if cap(z.Hashes) >= int(zb0002) {
+			z.Hashes = (z.Hashes)[:zb0002]
+		} else {
+			z.Hashes = make([]FailureHash, zb0002)
+		}
+		for za0002 := range z.Hashes {
+			bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StreakSelection) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Hashes) * (4 * (msgp.ByteSize)))
 	return
 }
 

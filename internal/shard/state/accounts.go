@@ -58,6 +58,7 @@ func (s *State) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *s
 		s.observer.OnAccountRestricted(account.ID)
 	}
 	account.Version++
+	account.FailureHashes = current.FailureHashes
 	return s.putRecord(batch, makeAccountKey(account.ID), account)
 }
 

@@ -20,6 +20,7 @@ const (
 	tableAges          = 't' // -> retention.Timeline
 	tableRules         = 'u' // -> RuleList
 	tableAccounts      = 'a' // account ID -> Account
+	tableStreaks       = 'P' // account ID, hash of a name -> FailureStreak
 	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
 	tableKeyHashes     = 'h' // only format versions 1 and 2 wrote it, and nothing reads it
 	tableKeyMarks      = 'w' // thumbprint of another shard's key -> nothing

@@ -37,6 +37,8 @@ const (
 	CommandMarkKeys          = 12
 	CommandStoreRules        = 13
 	CommandSuspendAccount    = 14
+	CommandRecordFailure     = 20
+	CommandDeleteStreaks     = 21
 
 	commandHeaderSize = 1 + 8
 )
@@ -154,6 +156,10 @@ func (s *State) dispatchCommand(batch *writebuffer.Buffer, command []byte) error
 		return applyMessage(batch, command, s.claimReplacement)
 	case CommandCancelReplacement:
 		return applyMessage(batch, command, s.cancelReplacement)
+	case CommandRecordFailure:
+		return applyMessage(batch, command, s.recordFailure)
+	case CommandDeleteStreaks:
+		return applyMessage(batch, command, s.deleteStreaks)
 	case CommandStoreRules:
 		return applyMessage(batch, command, s.storeRules)
 	case CommandSuspendAccount:

@@ -1,0 +1,74 @@
+package frontend
+
+import (
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"html"
+	"net/http"
+	"strings"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	resumePageHead = `<!DOCTYPE html>
+<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width"><meta name="robots" content="noindex">
+<title>Resume paused names</title>
+<body style="font-family: sans-serif; max-width: 40em; margin: 2em auto; padding: 0 1em">
+<h1>Resume paused names</h1>
+`
+	resumePageForm = `<p>Account <code>%s</code> has failed to validate <strong>%s</strong> on %d days without a success.</p>
+<p>Correct the cause first, which the log of your ACME client shows. If you no longer use the name, remove it from the client.</p>
+<form method="post"><button>Resume all names of this account</button></form>
+`
+	resumePageResult = "<p>The names of this account are resumed. Run your ACME client again.</p>\n"
+)
+
+// formatResumeLink returns a URL that only the account's own requests reveal. It works until streak ends.
+func (u urlSet) formatResumeLink(id shardapi.AccountID, streak *shardapi.FailureStreak) string {
+	hash := shardapi.HashFailure(id, streak.Name)
+	return fmt.Sprintf("%s/%x%x", u.formatAccount(pathResume, id), hash, streak.Token)
+}
+
+// parseResumeLink parses what follows pathResume and a slash.
+func parseResumeLink(resource string) (_ *shardapi.StreakSelection, token []byte, ok bool) {
+	accountText, secretText, _ := strings.Cut(resource, "/")
+	id, ok := shardapi.ParseAccountID(accountText)
+	secret, err := hex.DecodeString(secretText)
+	var hash shardapi.FailureHash
+	if !ok || err != nil || len(secret) != len(hash)+len(shardapi.FailureStreak{}.Token) {
+		return nil, nil, false
+	}
+	token = secret[copy(hash[:], secret):]
+	return &shardapi.StreakSelection{Account: id, Hashes: []shardapi.FailureHash{hash}}, token, true
+}
+
+// serveResumePage changes nothing without a POST, because mail filters and chat programs fetch links.
+func (f *Frontend) serveResumePage(e *exchange) error {
+	selection, token, ok := parseResumeLink(e.resource)
+	if !ok || f.getShard(selection.Account.Shard()) == nil {
+		return acme.NewProblem(acme.Malformed, "this link is incomplete; copy all of it from the log of your ACME client").WithStatus(http.StatusNotFound)
+	}
+	shard := f.getShard(selection.Account.Shard())
+	list, err := shardapi.ListStreaks.Call(shard, selection, e.getTimeout())
+	if err != nil {
+		return err
+	}
+	if len(list.Streaks) == 0 || subtle.ConstantTimeCompare(list.Streaks[0].Token[:], token) != 1 {
+		return acme.NewProblem(acme.Malformed, "this link is used or outdated; run your ACME client again, which reports a new one if a name is still paused").
+			WithStatus(http.StatusNotFound)
+	}
+	content := fmt.Sprintf(resumePageForm, selection.Account, html.EscapeString(list.Streaks[0].Name), list.Streaks[0].DayCount)
+	if e.Method == http.MethodPost {
+		if _, err := shardapi.DeleteStreaks.Call(shard, &shardapi.StreakSelection{Account: selection.Account}, e.getTimeout()); err != nil {
+			return err
+		}
+		f.config.Logger.Info("a subscriber has resumed its names", "account", selection.Account.String())
+		content = resumePageResult
+	}
+	e.response.Status, e.response.ContentType, e.response.CacheControl = http.StatusOK, "text/html; charset=utf-8", "no-store"
+	e.response.Body = []byte(resumePageHead + content)
+	return nil
+}
