@@ -38,6 +38,17 @@ func (s *SerialSet) Subtract(other *SerialSet) *SerialSet {
 	return &SerialSet{*roaring64.AndNot(&s.bitmap, &other.bitmap)}
 }
 
+// All yields the serial numbers in increasing order.
+func (s *SerialSet) All() iter.Seq[mtc.Serial] {
+	return func(yield func(mtc.Serial) bool) {
+		for iterator := s.bitmap.Iterator(); iterator.HasNext(); {
+			if !yield(mtc.Serial(iterator.Next())) {
+				return
+			}
+		}
+	}
+}
+
 // Backward yields the serial numbers in decreasing order.
 func (s *SerialSet) Backward() iter.Seq[mtc.Serial] {
 	return func(yield func(mtc.Serial) bool) {

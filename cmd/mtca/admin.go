@@ -22,6 +22,7 @@ type adminCommand struct {
 	Revoke           revokeCommand           `cmd:"" help:"Revoke certificates by serial number."`
 	RevokeRange      revokeRangeCommand      `cmd:"" help:"Revoke a range of serial numbers."`
 	SetRenewalWindow setRenewalWindowCommand `cmd:"" help:"Move the suggested renewal window of a range of serial numbers."`
+	Incident         incidentCommand         `cmd:"" help:"Replace and then revoke a set of certificates."`
 	SetLimit         setLimitCommand         `cmd:"" help:"Give one account, domain or address its own rate limit."`
 	RemoveLimit      removeLimitCommand      `cmd:"" help:"Remove a rate limit of set-limit."`
 	Block            blockCommand            `cmd:"" help:"Stop issuing for names or keys."`

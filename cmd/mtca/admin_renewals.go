@@ -19,26 +19,22 @@ type renewalProgress struct {
 	counts   *sequenceradmin.ReplacementCounts // nil if unknown
 }
 
+func newReplacementCounter(node nodeFlags, logs []sequenceradmin.LogSummary, replacementStart mtc.Serial, report func(uint64, uint64)) *sequenceradmin.ReplacementCounter {
+	return &sequenceradmin.ReplacementCounter{
+		Logs: logs, ReplacementStart: replacementStart, ReportProgress: report,
+		ListNames: func(ctx context.Context, query *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
+			return callOperation(ctx, node, sequenceradmin.ListCertificateNames, query)
+		},
+	}
+}
+
 // fetchRenewalProgress only warns if the count fails, so that unreadable entries cannot prevent a revocation.
 func (c *revokeRangeCommand) fetchRenewalProgress(ctx context.Context, logs []sequenceradmin.LogSummary) (progress renewalProgress, err error) {
 	progress.schedule, err = callOperation(ctx, c.nodeFlags, sequenceradmin.GetRenewalSchedule, new(c.getRange()))
 	if err != nil || c.SkipCount {
 		return progress, err
 	}
-	lastReportTime := time.Now()
-	counter := sequenceradmin.ReplacementCounter{
-		Logs:             logs,
-		ReplacementStart: progress.schedule.ReplacementStart,
-		ListNames: func(ctx context.Context, serials *mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
-			return callOperation(ctx, c.nodeFlags, sequenceradmin.ListCertificateNames, serials)
-		},
-		ReportProgress: func(readEntryCount, totalEntryCount uint64) {
-			if time.Since(lastReportTime) >= countProgressInterval {
-				lastReportTime = time.Now()
-				fmt.Fprintf(os.Stderr, "Counting replacements: %d of %d entries are read. --skip-count omits this step.\n", readEntryCount, totalEntryCount)
-			}
-		},
-	}
+	counter := newReplacementCounter(c.nodeFlags, logs, progress.schedule.ReplacementStart, newProgressReporter("Counting replacements, which --skip-count omits", "entries"))
 	switch counts, err := counter.CountReplacements(ctx, c.getRange()); {
 	case ctx.Err() != nil:
 		return progress, fmt.Errorf("nothing was changed: %w", context.Cause(ctx))
@@ -73,12 +69,32 @@ func (p renewalProgress) describe() string {
 
 // checkGracePeriod returns an error if a site that follows its renewal window may still use a certificate of the range.
 func (p renewalProgress) checkGracePeriod(now time.Time) error {
-	graceEnd := p.schedule.LastWindowEnd.Add(sequenceradmin.RenewalGracePeriod)
-	if !now.Before(graceEnd) || !p.schedule.HasWiderWindow && p.counts != nil && p.counts.Unreplaced+p.counts.Uncertain == 0 {
+	if !p.schedule.HasWiderWindow && p.counts != nil && p.counts.Unreplaced+p.counts.Uncertain == 0 {
+		return nil
+	}
+	return checkGraceEnd(p.schedule.LastWindowEnd, now)
+}
+
+// checkGraceEnd returns an error until every site has had the time to follow a window that ends at windowEnd.
+func checkGraceEnd(windowEnd, now time.Time) error {
+	graceEnd := windowEnd.Add(sequenceradmin.RenewalGracePeriod)
+	if !now.Before(graceEnd) {
 		return nil
 	}
 	return fmt.Errorf("nothing was changed: sites have until %s to renew, because clients act up to 24 hours after their window; "+
 		"repeat the command then, or add --before-renewal", formatTime(graceEnd))
+}
+
+// checkRenewalNotice returns an error if a window that ends at windowEnd has ended, or unless allowsShort, ends too soon for most clients.
+func checkRenewalNotice(windowEnd, now time.Time, allowsShort bool) error {
+	switch notice := windowEnd.Sub(now); {
+	case notice <= 0:
+		return usageError{fmt.Errorf("the window ends at %s, expected a time in the future", formatTime(windowEnd))}
+	case notice < sequenceradmin.MinRenewalNotice && !allowsShort:
+		return usageError{fmt.Errorf("the window ends in %v, but clients ask for renewal information only every 3 to 12 hours; "+
+			"let it end in %v or later, or add --allow-short", notice.Round(time.Second), sequenceradmin.MinRenewalNotice)}
+	}
+	return nil
 }
 
 func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339) }

@@ -183,12 +183,8 @@ func (c *setRenewalWindowCommand) Run(ctx context.Context) error {
 		c.Start = now
 	}
 	window := &sequenceradmin.RenewalWindow{Serials: c.getRange(), Start: c.Start, End: c.Start.Add(c.Duration), ExplanationURL: c.ExplanationURL}
-	switch notice := window.End.Sub(now); {
-	case notice <= 0:
-		return usageError{fmt.Errorf("the window ends at %s, expected a time in the future", formatTime(window.End))}
-	case notice < sequenceradmin.MinRenewalNotice && !c.AllowShort:
-		return usageError{fmt.Errorf("the window ends in %v, but clients ask for renewal information only every 3 to 12 hours; "+
-			"let it end in %v or later, or add --allow-short", notice.Round(time.Second), sequenceradmin.MinRenewalNotice)}
+	if err := checkRenewalNotice(window.End, now, c.AllowShort); err != nil {
+		return err
 	}
 	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.SetRenewalWindow, window); err != nil {
 		return err

@@ -33,10 +33,10 @@ func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
 		var counts [bucketCount]int
 		for index := range uint64(certificateCount) {
 			window := suggestTestRenewal(10_000_000_000+index, notBefore, test.status).SuggestedWindow
-			if window.Start.Before(test.start) || window.End.After(test.start.Add(test.period)) || window.End.Sub(window.Start) != test.period/windowsPerPeriod {
+			if window.Start.Before(test.start) || window.End.After(test.start.Add(test.period)) || window.End.Sub(window.Start) != test.period/sequencerapi.WindowsPerPeriod {
 				t.Fatalf("%s: the window is %v, expected a sixteenth of the %v from %v", name, window, test.period, test.start)
 			}
-			counts[min(window.Start.Sub(test.start)*windowsPerPeriod/test.period, bucketCount-1)]++
+			counts[min(window.Start.Sub(test.start)*sequencerapi.WindowsPerPeriod/test.period, bucketCount-1)]++
 		}
 		if slices.Max(counts[:])-slices.Min(counts[:]) > certificateCount/bucketCount/20 {
 			t.Errorf("%s: the windows start in the buckets %v, expected counts within 5%%", name, counts)

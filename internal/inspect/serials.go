@@ -36,30 +36,30 @@ func ParseSerial(text string) (mtc.Serial, error) {
 
 var newlineNormalizer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
-// ParseSerialFile returns the serial numbers of a text file with one on each line, and the first line of each. It skips
-// empty lines, and comments from "#". parseLine is ParseSerial, or extends it.
-func ParseSerialFile(data []byte, parseLine func(string) (mtc.Serial, error)) (lineNumbers map[mtc.Serial]int, _ error) {
+// VisitSerialFile calls visit with the serial numbers of a text file with one on each line, in a form of ParseSerial. It skips
+// empty lines, and comments from "#". Errors name the line.
+func VisitSerialFile(data []byte, visit func(mtc.Serial) error) error {
 	text, err := inputfile.DecodeText(data)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lineNumbers, lineNumber := make(map[mtc.Serial]int), 0
+	lineNumber, isEmpty := 0, true
 	for line := range strings.Lines(newlineNormalizer.Replace(string(text))) {
 		lineNumber++
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue
 		}
-		serial, err := parseLine(line)
+		serial, err := ParseSerial(line)
+		if isEmpty = false; err == nil {
+			err = visit(serial)
+		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		if lineNumbers[serial] == 0 {
-			lineNumbers[serial] = lineNumber
+			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 	}
-	if len(lineNumbers) == 0 {
-		return nil, errors.New("the file has no serial number")
+	if isEmpty {
+		return errors.New("the file has no serial number")
 	}
-	return lineNumbers, nil
+	return nil
 }

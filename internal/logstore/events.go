@@ -22,6 +22,7 @@ type EventIndex struct {
 	BlockedKeys    []sequencerapi.Event
 	RevokedRanges  []sequencerapi.RevokedRange
 	RenewalWindows []sequencerapi.RenewalWindow
+	Sets           SetIndex
 }
 
 // Add adds an event that is later than all others.
@@ -39,6 +40,8 @@ func (x *EventIndex) Add(event *sequencerapi.Event) {
 		x.RevokedRanges = append(x.RevokedRanges, *event.RevokedRange)
 	case event.RenewalWindow != nil:
 		x.RenewalWindows = append(x.RenewalWindows, *event.RenewalWindow)
+	case event.GetBlock() != nil:
+		x.Sets.add(event)
 	}
 }
 
@@ -107,19 +110,19 @@ func (x *EventIndex) FindRevokedRange(serial mtc.Serial) *sequencerapi.RevokedRa
 	return nil
 }
 
-// GetRevocationTime returns when a certificate was first revoked, given the Unix time of its single revocation.
-func (x *EventIndex) GetRevocationTime(serial mtc.Serial, singleTime int64) int64 {
+// GetRevocationTime returns when a certificate was first revoked, given the Unix time of its revocation, singly or by a set.
+func (x *EventIndex) GetRevocationTime(serial mtc.Serial, revokedAt int64) int64 {
 	if revoked := x.FindRevokedRange(serial); revoked != nil {
-		return min(revoked.RevokedAt, singleTime)
+		return min(revoked.RevokedAt, revokedAt)
 	}
-	return singleTime
+	return revokedAt
 }
 
 // FindRenewalWindow returns the latest renewal window that contains serial and starts before a Unix time, or nil.
 func (x *EventIndex) FindRenewalWindow(serial mtc.Serial, startLimit int64) *sequencerapi.RenewalWindow {
-	for i, window := range slices.Backward(x.RenewalWindows) {
-		if window.Start <= serial && serial < window.End && window.WindowStart < startLimit {
-			return &x.RenewalWindows[i]
+	for i := range slices.Backward(x.RenewalWindows) {
+		if window := &x.RenewalWindows[i]; window.WindowStart < startLimit && x.Sets.Applies(window, serial) {
+			return window
 		}
 	}
 	return nil

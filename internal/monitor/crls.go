@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -36,7 +38,7 @@ func (c *crlAudit) isDue() bool { return !time.Now().Before(c.dueTime) }
 // crlSet summarizes the CRLs of all partitions. Readers may serve them from different sets, so each has its own number.
 type crlSet struct {
 	serials              verify.SerialSet
-	ranges               [][]mtc.SerialRange // by partition
+	ranges               [][]mtc.SerialRange // by partition; the CA lists them in ascending order
 	minNumber, maxNumber uint64
 }
 
@@ -104,6 +106,14 @@ func (s *crlSet) addCRL(policy *verify.Policy, der []byte) (nextUpdate time.Time
 	return crl.NextUpdate, nil
 }
 
+// hasRangeWith reports whether a range of any CRL contains serial.
+func (s *crlSet) hasRangeWith(serial mtc.Serial) bool {
+	return slices.ContainsFunc(s.ranges, func(ranges []mtc.SerialRange) bool {
+		index := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > serial })
+		return index < len(ranges) && ranges[index].Contains(serial)
+	})
+}
+
 // findOmission describes an unexpired revocation of list that crls lack, or returns nil. CRLs drop a certificate
 // days before the list does, so only its entry shows whether it may be missing.
 func (a *statementAuditor) findOmission(ctx context.Context, crls *crlSet, list *signedList) error {
@@ -121,6 +131,9 @@ func (a *statementAuditor) findOmission(ctx context.Context, crls *crlSet, list 
 	missing, followers, sampleCount := list.Serials.Subtract(&crls.serials), a.monitor.sources[0], 0
 	missing.RemoveExpired(expired)
 	for serial := range missing.Backward() {
+		if crls.hasRangeWith(serial) { // A large set is listed as ranges.
+			continue
+		}
 		offset := int(serial.LogNumber()) - int(a.monitor.firstLogNumber)
 		if sampleCount++; sampleCount > maxMissingSamples || offset < 0 {
 			break

@@ -41,6 +41,7 @@ func (n *node) startSequencer() (*role, error) {
 	})
 	operations := &sequenceradmin.Service{
 		Sequencer: n.getSequencerCaller(), ListReaders: sequencerConfig.ListReaders,
+		ListShards: n.listShardCallers, CAIndex: n.config.Member.CAIndex,
 		GetShardCount: func() int { return len(n.currentConfig.Load().Cluster.Shards) },
 		LogNumber:     sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: n.keys.signer, Loop: n.loop, Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
 	}
@@ -67,6 +68,14 @@ func (n *node) startSequencer() (*role, error) {
 		return nil
 	}
 	return started, nil
+}
+
+func (n *node) listShardCallers() (callers []rpc.Caller) {
+	cluster := n.currentConfig.Load().Cluster
+	for index := range cluster.Shards {
+		callers = append(callers, n.newGroupCaller(cluster.ListShardReplicas(index)))
+	}
+	return callers
 }
 
 func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {

@@ -24,13 +24,14 @@ func (n *node) registerStatusPage() {
 
 // listStatusPageCAs starts with the node's own CA, if that is active.
 func (n *node) listStatusPageCAs() (cas []statuspage.CA) {
+	sequencers := n.getSequencerCallers().all
 	for _, ca := range n.currentConfig.Load().Cluster.ListActiveCAs() {
 		policy, position := n.currentKeys.Load().policy.FindCA(ca.ID.TrustAnchorID), len(cas)
 		if ca.Index == n.config.Member.CAIndex {
 			position = 0
 		}
-		if policy != nil { // A reload stores the configuration and the keys in turn.
-			cas = slices.Insert(cas, position, statuspage.CA{Policy: policy, Readers: n.getCallers(ca.ListReaders())})
+		if policy != nil && ca.Index < len(sequencers) && sequencers[ca.Index] != nil { // A reload stores the configuration, the keys and the callers in turn.
+			cas = slices.Insert(cas, position, statuspage.CA{Policy: policy, Readers: n.getCallers(ca.ListReaders()), Sequencer: sequencers[ca.Index]})
 		}
 	}
 	return cas

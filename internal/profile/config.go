@@ -17,8 +17,8 @@ const (
 	// MaxLifetime is the longest validity period, both ends included, that Chrome's policy allows.
 	MaxLifetime = 7 * 24 * time.Hour
 	minLifetime = 6 * time.Hour
-	// backdate is how far notBefore precedes issuance, for clients whose clocks are slow.
-	backdate = time.Hour
+	// Backdate is how far notBefore precedes issuance, for clients whose clocks are slow.
+	Backdate = time.Hour
 	// MaxIdentifierCount is the largest number of identifiers in a certificate.
 	MaxIdentifierCount = 100
 )

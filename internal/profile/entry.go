@@ -47,7 +47,7 @@ func (p *Policy) BuildEntry(profileName string, identifiers []acme.Identifier, p
 	if problem := p.checkEachIdentifier(identifiers); problem != nil {
 		return nil, problem
 	}
-	fields := mtc.TBSEntry{Issuer: p.issuer, NotBefore: now.Truncate(time.Second).Add(-backdate)}
+	fields := mtc.TBSEntry{Issuer: p.issuer, NotBefore: now.Truncate(time.Second).Add(-Backdate)}
 	fields.NotAfter = fields.NotBefore.Add(profile.getLifetime() - time.Second) // RFC 5280 includes both ends.
 	if err := fields.SetPublicKey(publicKeyInfo); err != nil {
 		return nil, err

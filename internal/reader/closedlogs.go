@@ -24,7 +24,7 @@ func (r *Reader) reconcileClosedLogs(head *sequencerapi.Head) error {
 	listDifference := func(events, others []sequencerapi.Event) []sequencerapi.Event {
 		return slices.DeleteFunc(slices.Clone(events), func(event sequencerapi.Event) bool {
 			_, equalCount := sequencerapi.FindDifference([]sequencerapi.Event{event}, others)
-			return equalCount > 0 || event.Revocation != nil && (isExpired(head.Logs, event.Revocation.Serial) || isExpired(stored.Logs, event.Revocation.Serial))
+			return equalCount > 0 || isEventExpired(head.Logs, &event) || isEventExpired(stored.Logs, &event)
 		})
 	}
 	progress := &r.closedLogProgress

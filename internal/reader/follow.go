@@ -199,7 +199,7 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler, proofHandler: newProofHandler(log, r.readyView.Load)})
 	}
 	if hasExpired {
-		r.revocations.deleteExpired(merged)
+		r.deleteExpiredRevocations(next)
 	}
 	return nil
 }
@@ -288,7 +288,18 @@ func (r *Reader) addEvents(next *view, list *sequencerapi.EventList) {
 		}
 	}
 	lastEvents := slices.Concat(next.head.LastEvents, list.Events[max(0, len(list.Events)-lastEventCount):])
-	next.head.NextEvent, next.head.LastEvents = list.Next, lastEvents[max(0, len(lastEvents)-lastEventCount):]
+	next.head.NextEvent, next.head.LastEvents = list.Next, trimLastEvents(lastEvents)
+}
+
+// trimLastEvents returns the longest suffix of events that has at most lastEventCount of them, and fits in one list of the sequencer.
+func trimLastEvents(events []sequencerapi.Event) []sequencerapi.Event {
+	blockBytes := 0
+	for index := range slices.Backward(events) {
+		if blockBytes += events[index].CountBlockBytes(); len(events)-index > lastEventCount || blockBytes >= sequencerapi.MaxListedBlockBytes {
+			return events[index+1:]
+		}
+	}
+	return events
 }
 
 // runMaintenance does the work that must not delay followSequencer, until the reader closes.

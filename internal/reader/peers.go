@@ -107,7 +107,7 @@ func (v *view) computeDigest() mtc.Hash {
 		head.LastEvents = append(head.LastEvents, sequencerapi.Event{RevokedRange: &revoked})
 	}
 	// A reader may or may not have removed an expired revocation from its disk.
-	if last := v.lastEvent; last != nil && last.Position+1 == v.head.NextEvent && (last.Revocation == nil || !isExpired(v.head.Logs, last.Revocation.Serial)) {
+	if last := v.lastEvent; last != nil && last.Position+1 == v.head.NextEvent && !isEventExpired(v.head.Logs, last) {
 		head.LastEvents = append(head.LastEvents, *last)
 	}
 	return sha256.Sum256(rpc.Encode(&head))

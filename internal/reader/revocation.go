@@ -11,6 +11,20 @@ func isExpired(logs []sequencerapi.LogHead, serial mtc.Serial) bool {
 	return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].GetRevocationStart()
 }
 
+func isEventExpired(logs []sequencerapi.LogHead, event *sequencerapi.Event) bool {
+	return event.IsExpired(func(serial mtc.Serial) bool { return isExpired(logs, serial) })
+}
+
+// deleteExpiredRevocations removes from memory what has expired in the logs of next.
+func (r *Reader) deleteExpiredRevocations(next *view) {
+	logs, memberCount := next.head.Logs, 0
+	for _, event := range next.events.Sets.DeleteExpired(func(serial mtc.Serial) bool { return isExpired(logs, serial) }) {
+		memberCount += event.GetBlock().Count()
+	}
+	r.revocations.deleteExpired(logs)
+	r.revocations.addExpiredCount(memberCount)
+}
+
 // compactEvents removes expired revocations from the event file once they are the majority. After a
 // failure, the next expiry or restart brings another attempt.
 func (r *Reader) compactEvents() error {
@@ -20,9 +34,7 @@ func (r *Reader) compactEvents() error {
 	if !isMajority || !r.isStorageOpen {
 		return nil
 	}
-	return r.events.Load().Compact(r.ctx, func(event sequencerapi.Event) bool {
-		return event.Revocation != nil && isExpired(logs, event.Revocation.Serial)
-	})
+	return r.events.Load().Compact(r.ctx, func(event sequencerapi.Event) bool { return isEventExpired(logs, &event) })
 }
 
 // crlSet holds the DER CRL of each partition.

@@ -88,6 +88,13 @@ func (t *revocationTable) deleteExpired(logs []sequencerapi.LogHead) {
 	}
 }
 
+// addExpiredCount counts members of expired sets like expired revocations, so that they too cause a compaction.
+func (t *revocationTable) addExpiredCount(memberCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.expiredCount += memberCount
+}
+
 // takeExpiredMajority returns the logs of the last deletion if at least half of the stored revocations
 // have expired, and then resets their count.
 func (t *revocationTable) takeExpiredMajority() (logs []sequencerapi.LogHead, isMajority bool) {

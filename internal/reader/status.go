@@ -82,7 +82,10 @@ func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.Seri
 	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
 	if single, isRevoked := r.revocations.get(serial); isRevoked {
 		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
-		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil
+		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil || v.events.Sets.FindRevokedSet(serial) != nil
+	} else if revoked := v.events.Sets.FindRevokedSet(serial); revoked != nil {
+		status.Revoked, status.IsRevokedByOperator = true, true
+		status.Reason, status.RevokedAt = revoked.Reason, v.events.GetRevocationTime(serial, revoked.RevokedAt)
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
 		status.Revoked, status.RevokedAt, status.IsRevokedByOperator = true, revoked.RevokedAt, true
 	}

@@ -64,7 +64,7 @@ func (r *Reader) openStorage() error {
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
-	r.revocations.deleteExpired(loaded.head.Logs)
+	r.deleteExpiredRevocations(loaded)
 	r.store.Store(store)
 	r.events.Store(events)
 	r.view.Store(loaded)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -12,8 +11,6 @@ import (
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
-
-const maxExplanationURLBytes = 2048
 
 func newRejection(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", rpc.ErrRejected, fmt.Sprintf(format, arguments...))
@@ -83,18 +80,15 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
-	err := l.checkSerialRange(window.Start, window.End)
+	err := errors.Join(l.checkSerialRange(window.Start, window.End), l.checkIncidentWindow(window))
 	if window.WindowStart >= window.WindowEnd {
 		err = errors.Join(err, newRejection("the renewal window must end after its start"))
 	}
 	if l.state.CountRenewalWindows() >= state.MaxRenewalWindows {
 		err = errors.Join(err, newRejection("the limit of %d renewal windows with unexpired certificates is reached", state.MaxRenewalWindows))
 	}
-	if explanation := window.ExplanationURL; explanation != "" {
-		parsed, parseErr := url.Parse(explanation)
-		if parseErr != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || parsed.Host == "" || len(explanation) > maxExplanationURLBytes {
-			err = errors.Join(err, newRejection("explanation URL %.100q is not an HTTP URL of at most %d bytes", explanation, maxExplanationURLBytes))
-		}
+	if urlErr := sequencerapi.ValidateExplanationURL(window.ExplanationURL); urlErr != nil {
+		err = errors.Join(err, newRejection("%v", urlErr))
 	}
 	if err != nil {
 		reply(nil, err)

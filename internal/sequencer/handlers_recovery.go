@@ -47,6 +47,12 @@ func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*seque
 func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply func(*rpc.Empty, error)) {
 	closedEnd, expired := mtc.NewSerial(l.log.Number, 0), l.state.ListExpiredSizes()
 	for _, event := range list.Events {
+		if revoked := event.RevokedSet; revoked != nil {
+			if err := revoked.Validate(); err != nil {
+				reply(nil, newRejection("the event at position %#x is invalid: %v", event.Position, err))
+				return
+			}
+		}
 		first := mtc.NewSerial(1, 0)
 		isValid := event.Position >= sequencerapi.GetFirstEvent(1) && event.Position < sequencerapi.GetFirstEvent(l.log.Number) && event.IsDeferrable(closedEnd)
 		if revocation := event.Revocation; revocation != nil {
@@ -54,14 +60,12 @@ func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply fun
 		} else if revoked := event.RevokedRange; revoked != nil {
 			isValid = isValid && first <= revoked.Start && revoked.Start < revoked.End
 		}
-		if !isValid || event.BlockedKey != nil && event.GetRevokedEnd() != 0 || event.Landmark != nil || event.RenewalWindow != nil {
+		if !isValid || event.BlockedKey != nil && event.GetRevokedEnd() != 0 || event.Landmark != nil || event.RenewalWindow != nil || event.SetBlock != nil {
 			reply(nil, newRejection("the event at position %#x is no revocation or blocked key of a closed log", event.Position))
 			return
 		}
 	}
-	repeated := slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool {
-		return event.Revocation != nil && expired.Contains(event.Revocation.Serial)
-	})
+	repeated := slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool { return event.IsExpired(expired.Contains) })
 	if len(repeated) == 0 {
 		reply(&rpc.Empty{}, nil)
 		return

@@ -1,10 +1,12 @@
 package sequencer
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
@@ -16,37 +18,130 @@ import (
 // maxNamedEntries bounds one reply of ListCertificateNames to 2 MB, at 100 names for each certificate.
 const maxNamedEntries = 2048
 
-func (l *leader) handleListCertificateNames(request *sequencerapi.RangeRequest, reply func(*sequencerapi.CertificateNames, error)) {
-	logNumber := request.Start.LogNumber()
-	if logNumber == 0 || logNumber > l.state.GetLogNumber() || logNumber != request.End.LogNumber() {
-		reply(nil, newRejection("the range from %s to before %s is not within one log", request.Start.Describe(), request.End.Describe()))
+func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery, reply func(*sequencerapi.CertificateNames, error)) {
+	logNumber := query.Start.LogNumber()
+	if logNumber == 0 || logNumber > l.state.GetLogNumber() || logNumber != query.End.LogNumber() {
+		reply(nil, newRejection("the range from %s to before %s is not within one log", query.Start.Describe(), query.End.Describe()))
 		return
 	}
-	log, sizes := l.state.GetStore(logNumber), l.state.GetLog(logNumber)
-	start, end := max(request.Start.Index(), sizes.ExpiredSize, log.Tiles.MinimumIndex()), min(request.End.Index(), sizes.CertifiedSize-sizes.AbandonedCount)
+	log, sizes, events := l.state.GetStore(logNumber), l.state.GetLog(logNumber), l.state.GetEvents()
+	start, end := max(query.Start.Index(), sizes.ExpiredSize, log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.CertifiedSize-sizes.AbandonedCount)
 	if start >= end {
-		reply(&sequencerapi.CertificateNames{Next: request.End}, nil)
+		reply(&sequencerapi.CertificateNames{Next: query.End}, nil)
 		return
 	}
 	serials := mtc.SerialRange{Start: mtc.NewSerial(logNumber, start), End: mtc.NewSerial(logNumber, min(end, start+maxNamedEntries))}
-	revoked, err := state.ListRevokedSerials(l.replica.State(), serials.Start, serials.End)
+	if query.SetID != 0 {
+		var next mtc.Serial
+		if serials, next = findMembers(&events.Sets, query.SetID, serials.Start, mtc.NewSerial(logNumber, end)); serials.Start == serials.End {
+			reply(&sequencerapi.CertificateNames{Next: next}, nil)
+			return
+		}
+	}
+	singles, err := state.ListRevokedSerials(l.replica.State(), serials.Start, serials.End)
 	if err != nil {
 		reply(nil, markUnavailable(err))
 		return
 	}
-	ranges, now := l.state.GetEvents().RevokedRanges, l.loop.Now()
+	scan := &certificateScan{query: query, serials: serials, singles: singles, events: events, now: l.loop.Now()}
 	l.loop.Go(func() {
-		names, err := readCertificateNames(log, serials, markRevoked(serials, revoked, ranges), now)
+		names, err := scan.readCertificates(log)
 		reply(names, markUnavailable(err))
 	}, func() {})
 }
 
-// markRevoked returns, by offset in serials, which certificates are revoked.
-func markRevoked(serials mtc.SerialRange, singles []mtc.Serial, ranges []sequencerapi.RevokedRange) []bool {
-	isRevoked := make([]bool, serials.End-serials.Start)
-	for _, serial := range singles {
-		isRevoked[serial-serials.Start] = true
+// findMembers returns a range of at most maxNamedEntries in [start, end) from the first member of a set to a later one.
+// If the range is empty, no member is in [start, next).
+func findMembers(sets *logstore.SetIndex, setID uint64, start, end mtc.Serial) (members mtc.SerialRange, next mtc.Serial) {
+	if block := sets.FindBlock(setID, start); block != nil {
+		for serial := range block.From(start) {
+			if members.Start = cmp.Or(members.Start, serial); serial >= min(end, members.Start+maxNamedEntries) {
+				break
+			}
+			members.End = serial + 1
+		}
 	}
+	members.Start = min(members.Start, members.End)
+	return members, min(end, sequencerapi.GetBlockStart(start)+sequencerapi.BlockLength)
+}
+
+// certificateScan evaluates a query for one range of entries, off the loop.
+type certificateScan struct {
+	query   *sequencerapi.CertificateQuery
+	serials mtc.SerialRange
+	singles []mtc.Serial // the ascending single revocations in serials
+	events  *logstore.EventIndex
+	now     time.Time
+}
+
+func (s *certificateScan) readCertificates(log *logstore.Log) (*sequencerapi.CertificateNames, error) {
+	entries, err := log.Tiles.ReadEntries(s.serials.Start.Index(), s.serials.End.Index())
+	if err != nil {
+		return nil, err
+	}
+	result, isInRevokedRange := &sequencerapi.CertificateNames{Next: s.serials.End}, markRevokedRanges(s.serials, s.events.RevokedRanges)
+	isForSet := s.query.SetID != 0
+	for offset, encoded := range entries {
+		serial := s.serials.Start + mtc.Serial(offset)
+		if isForSet && !s.events.Sets.Contains(s.query.SetID, serial) {
+			continue
+		}
+		entry, err := mtc.ParseEntry(encoded)
+		if errors.Is(err, mtc.ErrNullEntry) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		certificateState := s.getState(serial, entry.NotAfter, isInRevokedRange[offset])
+		if !isForSet && certificateState != sequencerapi.StateValid {
+			continue
+		}
+		names, err := entry.SubjectAltNames()
+		if err != nil {
+			return nil, err
+		} else if !s.matchesQuery(entry.NotBefore.Unix(), names) {
+			continue
+		}
+		result.Serials = append(result.Serials, serial)
+		result.NameCounts = append(result.NameCounts, uint32(len(names)))
+		for _, name := range names {
+			hash := sha256.Sum256([]byte(name))
+			result.NameHashes = append(result.NameHashes, binary.BigEndian.Uint64(hash[:]))
+		}
+		if isForSet {
+			result.NotAfters = append(result.NotAfters, entry.NotAfter.Unix())
+			result.States = append(result.States, certificateState)
+		}
+	}
+	return result, nil
+}
+
+func (s *certificateScan) getState(serial mtc.Serial, notAfter time.Time, isInRevokedRange bool) sequencerapi.CertificateState {
+	_, isSingle := slices.BinarySearch(s.singles, serial)
+	switch {
+	case s.now.After(notAfter):
+		return sequencerapi.StateExpired
+	case isSingle || isInRevokedRange || s.events.Sets.FindRevokedSet(serial) != nil:
+		return sequencerapi.StateRevoked
+	}
+	return sequencerapi.StateValid
+}
+
+func (s *certificateScan) matchesQuery(notBefore int64, names []string) bool {
+	if notBefore < s.query.IssuedFrom || s.query.IssuedBefore != 0 && notBefore >= s.query.IssuedBefore {
+		return false
+	}
+	return len(s.query.Domains) == 0 || slices.ContainsFunc(names, func(name string) bool {
+		return slices.ContainsFunc(s.query.Domains, func(domain string) bool {
+			prefix, hasSuffix := strings.CutSuffix(name, domain)
+			return hasSuffix && (prefix == "" || strings.HasSuffix(prefix, "."))
+		})
+	})
+}
+
+// markRevokedRanges returns, by offset in serials, which certificates are in one of ranges.
+func markRevokedRanges(serials mtc.SerialRange, ranges []sequencerapi.RevokedRange) []bool {
+	isRevoked := make([]bool, serials.End-serials.Start)
 	for _, revoked := range ranges {
 		for serial := max(revoked.Start, serials.Start); serial < min(revoked.End, serials.End); serial++ {
 			isRevoked[serial-serials.Start] = true
@@ -55,41 +150,16 @@ func markRevoked(serials mtc.SerialRange, singles []mtc.Serial, ranges []sequenc
 	return isRevoked
 }
 
-// readCertificateNames runs off the loop.
-func readCertificateNames(log *logstore.Log, serials mtc.SerialRange, isRevoked []bool, now time.Time) (*sequencerapi.CertificateNames, error) {
-	entries, err := log.Tiles.ReadEntries(serials.Start.Index(), serials.End.Index())
-	if err != nil {
-		return nil, err
-	}
-	result := &sequencerapi.CertificateNames{Next: serials.End}
-	for offset, encoded := range entries {
-		entry, err := mtc.ParseEntry(encoded)
-		if isRevoked[offset] || errors.Is(err, mtc.ErrNullEntry) || err == nil && now.After(entry.NotAfter) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		names, err := entry.SubjectAltNames()
-		if err != nil {
-			return nil, err
-		}
-		result.NameCounts = append(result.NameCounts, uint32(len(names)))
-		for _, name := range names {
-			hash := sha256.Sum256([]byte(name))
-			result.NameHashes = append(result.NameHashes, binary.BigEndian.Uint64(hash[:]))
-		}
-	}
-	return result, nil
-}
-
 func (l *leader) handleGetRenewalSchedule(request *sequencerapi.RangeRequest, reply func(*sequencerapi.RenewalSchedule, error)) {
-	windows := l.state.GetEvents().RenewalWindows
-	l.loop.Go(func() { reply(summarizeRenewalWindows(windows, mtc.SerialRange(*request)), nil) }, func() {})
+	events := l.state.GetEvents()
+	l.loop.Go(func() {
+		reply(summarizeRenewalWindows(events.RenewalWindows, &events.Sets, mtc.SerialRange(*request)), nil)
+	}, func() {})
 }
 
 // summarizeRenewalWindows skips a window whose part of serials has only later windows. If such a later window starts too late
 // for a certificate, the earlier one applies, but is cut before that start. So no window in effect ends after LastWindowEnd.
-func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, serials mtc.SerialRange) *sequencerapi.RenewalSchedule {
+func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, sets *logstore.SetIndex, serials mtc.SerialRange) *sequencerapi.RenewalSchedule {
 	var schedule sequencerapi.RenewalSchedule
 	var covered []mtc.SerialRange
 	isCovered := func(part mtc.SerialRange) bool {
@@ -97,10 +167,11 @@ func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, serials mtc.S
 	}
 	for _, window := range slices.Backward(windows) {
 		part := mtc.SerialRange{Start: max(window.Start, serials.Start), End: min(window.End, serials.End)}
-		if part.Start < part.End && !isCovered(part) {
-			schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)
-			schedule.ReplacementStart = max(schedule.ReplacementStart, window.End, window.NextSerial)
-			schedule.HasWiderWindow = schedule.HasWiderWindow || window.Start < serials.Start || window.End > serials.End
+		if isCovered(part) || !sets.Overlaps(&window, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End}) {
+			continue
+		}
+		schedule.AddWindow(&window, window.Start < serials.Start || window.End > serials.End)
+		if window.SetID == 0 { // An incident may not cover all of its range.
 			covered = state.MergeSerialRanges(append(covered, part))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -21,8 +22,9 @@ func BenchmarkReadCertificateNames(b *testing.B) {
 	entries := testutil.Must(loggen.NewEntrySource("\x01", maxNamedEntries, time.Unix(testTime, 0))).Generate(new(loggen.EntryBuffer), 0, maxNamedEntries)
 	testutil.RequireNoError(b, errors.Join(log.Tiles.Append(0, entries, tilestore.HashEntries(entries)), store.Sync()))
 	serials := mtc.SerialRange{Start: mtc.NewSerial(1, 0), End: mtc.NewSerial(1, maxNamedEntries)}
+	scan := certificateScan{query: new(sequencerapi.CertificateQuery), serials: serials, events: new(logstore.EventIndex), now: time.Unix(testTime, 0)}
 	for b.Loop() {
-		names, err := readCertificateNames(log, serials, markRevoked(serials, nil, nil), time.Unix(testTime, 0))
+		names, err := scan.readCertificates(log)
 		if err != nil || len(names.NameCounts) != maxNamedEntries {
 			b.Fatalf("error %v, expected the names of %d certificates", err, maxNamedEntries)
 		}

@@ -112,6 +112,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	shardapi.FinalizeOrder.Handle(mux, s.handleFinalization)
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s), s.respondWithIssuance)
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s), s.respondToIssuanceSearch)
+	registerHandler(s, mux, shardapi.ListOrigins, synchronizeRead[shardapi.OriginsRequest](s), s.respondWithOrigins)
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), s.respondWithControl)
 	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, state.CommandClaimReplacement), respondWith(s.readReplacement))

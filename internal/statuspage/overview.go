@@ -29,6 +29,7 @@ type overview struct {
 	// Landmarks is empty if LandmarkError is not.
 	Landmarks     []landmark `json:"landmarks"`
 	LandmarkError string     `json:"landmark_error"`
+	Incidents     []incident `json:"incidents"`
 }
 
 type problem struct {
@@ -63,6 +64,7 @@ func (s *server) collectOverview(ca *CA) *overview {
 	var calls sync.WaitGroup
 	calls.Go(func() { result.Nodes = s.CollectStatuses() })
 	calls.Go(func() { result.Issuance = s.collectIssuance(now) })
+	calls.Go(func() { result.Incidents = ca.fetchIncidents() })
 	calls.Go(func() {
 		var err error
 		if result.Landmarks, err = ca.fetchLandmarks(); err != nil {

@@ -50,8 +50,9 @@ type Config struct {
 
 // CA is one of the cluster's CAs. The page shows one at a time.
 type CA struct {
-	Policy  *verify.Policy // of this CA alone
-	Readers []rpc.Caller
+	Policy    *verify.Policy // of this CA alone
+	Readers   []rpc.Caller
+	Sequencer rpc.Caller // for the leader
 }
 
 // findCA returns the CA with the ID in text, or the default one for an empty text.

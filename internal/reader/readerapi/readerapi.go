@@ -100,7 +100,7 @@ type StatusRequest struct {
 
 // SerialStatus is what has happened to a certificate since its issuance.
 type SerialStatus struct {
-	Revoked             bool  // individually or by a range
+	Revoked             bool  // individually, or by a range or set
 	Reason              int   // a CRLReason; 0 for a range
 	RevokedAt           int64 // Unix seconds
 	RenewalWindow       *sequencerapi.RenewalWindow

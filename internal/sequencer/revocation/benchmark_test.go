@@ -43,7 +43,7 @@ func BenchmarkSignCRLs(b *testing.B) {
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {
-				testutil.Must(publisher.signCRLs(state.CRLRecord{Number: 1, ThisUpdate: testTime}, nil, nil))
+				testutil.Must(publisher.signCRLs(state.CRLRecord{Number: 1, ThisUpdate: testTime}, nil, new([sequencerapi.CRLPartitionCount]partitionSets), nil, new(logstore.EventIndex)))
 			}
 		})
 	}

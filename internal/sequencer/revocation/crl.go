@@ -9,6 +9,8 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	cryptobyteasn1 "golang.org/x/crypto/cryptobyte/asn1"
 
+	"heliotrope.example/mtca/internal/der"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -73,9 +75,10 @@ func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 			}
 			p.visitRevocations(p.nextEvent, scope.NextEvent, add, finish, func() {
 				p.nextEvent = scope.NextEvent
-				expired, unknown := p.State.ListExpiredSizes(), p.State.ListUnknownRanges(record.ThisUpdate)
+				expired, unknown, events := p.State.ListExpiredSizes(), p.State.ListUnknownRanges(record.ThisUpdate), p.State.GetEvents()
 				leadertask.RunOffLoop(p.Runner, func() ([][]byte, error) {
-					return p.signCRLs(record, state.MergeSerialRanges(append(unknown, scope.ListRanges(expired)...)), expired)
+					sets := assignSets(scope.SetEvents, record.ThisUpdate, maxSetCRLEntries)
+					return p.signCRLs(record, append(unknown, scope.ListRanges(expired)...), &sets, expired, events)
 				}, finish, func(crls [][]byte) {
 					now, pause := p.Loop.Monotonic(), minCRLPause
 					for _, crl := range crls {
@@ -96,29 +99,33 @@ func (p *CRLPublisher) addEntry(revocation *sequencerapi.Revocation, revokedAt i
 }
 
 // signCRLs runs off the loop.
-func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange, expired verify.ExpiredSizes) ([][]byte, error) {
-	var extensions []pkix.Extension
-	if len(ranges) > 0 {
-		// It is not critical, because other verifiers would then refuse the CRL for all certificates.
-		value, err := asn1.Marshal(mtc.AppendSerialRanges(nil, ranges))
-		if err != nil {
-			return nil, err
-		}
-		extensions = append(extensions, pkix.Extension{Id: verify.OIDRevokedRanges, Value: value})
-	}
+func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange, sets *[sequencerapi.CRLPartitionCount]partitionSets,
+	expired verify.ExpiredSizes, events *logstore.EventIndex,
+) ([][]byte, error) {
 	crls, entries := make([][]byte, len(p.entries)), &p.entries
 	for partition := range entries {
 		distributionPoint, err := marshalDistributionPoint(p.PrefixURLs, partition)
 		if err != nil {
 			return nil, err
 		}
+		extensions := []pkix.Extension{distributionPoint}
+		if merged := sets[partition].mergeRanges(ranges); len(merged) > 0 {
+			extensions = append(extensions, marshalRevokedRanges(merged))
+		}
 		entries[partition] = compactCRLEntries(entries[partition], expired)
-		crls[partition], err = createCRL(p.Certificate, p.Key, record, entries[partition], append([]pkix.Extension{distributionPoint}, extensions...))
+		crls[partition], err = createCRL(p.Certificate, p.Key, record, sets[partition].mergeEntries(entries[partition], events.GetRevocationTime), extensions)
 		if err != nil {
 			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)
 		}
 	}
 	return crls, nil
+}
+
+// marshalRevokedRanges returns an extension that is not critical, because other verifiers would then reject the CRL for all certificates.
+func marshalRevokedRanges(ranges []mtc.SerialRange) pkix.Extension {
+	const maxHeaderSize, rangeSize = 6, 16
+	value := der.AppendHeader(make([]byte, 0, maxHeaderSize+len(ranges)*rangeSize), cryptobyteasn1.OCTET_STRING, len(ranges)*rangeSize)
+	return pkix.Extension{Id: verify.OIDRevokedRanges, Value: mtc.AppendSerialRanges(value, ranges)}
 }
 
 // marshalDistributionPoint returns an issuingDistributionPoint extension with the URL of

@@ -34,6 +34,8 @@ type ListPublisher struct {
 	// serials contains the single revocations below nextEvent. It belongs to the running task.
 	serials   verify.SerialSet
 	nextEvent sequencerapi.EventPosition
+	// nextSetEvent is the position below which serials also contains the revoked sets.
+	nextSetEvent sequencerapi.EventPosition
 }
 
 // NewListPublisher returns a publisher without a list.
@@ -93,6 +95,14 @@ func (p *ListPublisher) IssueIfDue(minNumber uint64) {
 // signList runs off the loop.
 func (p *ListPublisher) signList(record state.CRLRecord, scope state.RevocationScope, expired verify.ExpiredSizes, events *logstore.EventIndex) ([]byte, error) {
 	serials := &p.serials
+	for _, event := range scope.SetEvents {
+		if event.RevokedSet != nil && event.Position >= p.nextSetEvent {
+			for serial := range event.RevokedSet.Serials.All() {
+				serials.Add(serial)
+			}
+		}
+	}
+	p.nextSetEvent = scope.NextEvent
 	serials.RemoveExpired(expired)
 	list := verify.RevocationList{Ranges: scope.ListRanges(expired), Revocations: verify.Revocations{
 		Number: record.Number, Time: time.Unix(record.ThisUpdate, 0), Expired: expired, Serials: serials,

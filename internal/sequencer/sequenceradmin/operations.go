@@ -46,6 +46,9 @@ type RenewalWindow struct {
 	Start          time.Time       `json:"start"`
 	End            time.Time       `json:"end"`
 	ExplanationURL string          `json:"explanation_url"`
+	IncidentName   string          `json:"incident_name,omitzero"`
+	SetID          uint64          `json:"set_id,omitzero"`
+	SetSize        int             `json:"set_size,omitzero"`
 }
 
 // NextLogRequest completes the log with LogNumber and continues with the next, unless that log is closed already.
@@ -66,6 +69,9 @@ type Mirror struct {
 type Service struct {
 	// Sequencer calls the leader.
 	Sequencer rpc.Caller
+	// ListShards returns a caller for the leader of each shard.
+	ListShards func() []rpc.Caller
+	CAIndex    int
 	// The remaining fields serve PlanRecovery and Recover.
 	ListReaders func() []rpc.Caller
 	// ReaderStartTimeout is how long a reader that does not answer is asked again.
@@ -86,6 +92,7 @@ func (s *Service) Register(server *admin.Server) {
 	ListLogs.Handle(server, s.listLogs)
 	ListCertificateNames.Handle(server, s.ListNames)
 	GetRenewalSchedule.Handle(server, s.getRenewalSchedule)
+	s.registerIncidents(server)
 	AwaitReader.Handle(server, s.awaitReader)
 	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
 		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{
@@ -103,6 +110,7 @@ func (s *Service) Register(server *admin.Server) {
 		return forwardOperation(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
 			Start: window.Serials.Start, End: window.Serials.End,
 			WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
+			IncidentName: window.IncidentName, SetID: window.SetID, SetSize: window.SetSize,
 		})
 	})
 	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -17,8 +14,8 @@ import (
 // The queries that precede the revocation of a range.
 const (
 	// ListCertificateNames takes a range within one log, of at most namePageEntries.
-	ListCertificateNames admin.Operation[mtc.SerialRange, sequencerapi.CertificateNames] = "list-certificate-names"
-	GetRenewalSchedule   admin.Operation[mtc.SerialRange, RenewalSchedule]               = "get-renewal-schedule"
+	ListCertificateNames admin.Operation[sequencerapi.CertificateQuery, sequencerapi.CertificateNames] = "list-certificate-names"
+	GetRenewalSchedule   admin.Operation[mtc.SerialRange, RenewalSchedule]                             = "get-renewal-schedule"
 )
 
 const (
@@ -29,10 +26,7 @@ const (
 	// cron job or of certbot's randomized timer are up to a day apart.
 	RenewalGracePeriod = 24 * time.Hour
 
-	namePageEntries = 1 << 16
 	nameBucketCount = 1 << 16
-	// concurrentNamePages is the number of cores that a count takes on the sequencer's leader.
-	concurrentNamePages = 2
 )
 
 // RenewalSchedule is described by sequencerapi.RenewalSchedule.
@@ -55,17 +49,15 @@ func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange
 	return schedule, nil
 }
 
-// ListNames answers ListCertificateNames. Next is below serials.End only if the range exceeds a page.
-func (s *Service) ListNames(ctx context.Context, serials *mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
-	page := &sequencerapi.CertificateNames{Next: serials.Start}
-	for end := min(serials.End, serials.Start+namePageEntries); page.Next < end && ctx.Err() == nil; {
-		part, err := sequencerapi.ListCertificateNames.Call(s.Sequencer, &sequencerapi.RangeRequest{Start: page.Next, End: end}, callTimeout)
+// ListNames answers ListCertificateNames. Next is below query.End only if the range exceeds a page.
+func (s *Service) ListNames(ctx context.Context, query *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
+	page, remaining := &sequencerapi.CertificateNames{Next: query.Start}, *query
+	for remaining.End = min(query.End, query.Start+namePageEntries); page.Next < remaining.End && ctx.Err() == nil; remaining.Start = page.Next {
+		part, err := sequencerapi.ListCertificateNames.Call(s.Sequencer, &remaining, callTimeout)
 		if err != nil {
 			return nil, err
 		}
-		page.Next = part.Next
-		page.NameCounts = append(page.NameCounts, part.NameCounts...)
-		page.NameHashes = append(page.NameHashes, part.NameHashes...)
+		page.Append(part)
 	}
 	return page, ctx.Err()
 }
@@ -81,13 +73,23 @@ type ReplacementCounts struct {
 	Uncertain int
 }
 
-// ReplacementCounter compares a range with the rest of the log. It needs about 45 bytes for each name in the range, so it runs
+// ReplacementState classifies one certificate as ReplacementCounts does. A certificate has the highest state of its names.
+type ReplacementState uint8
+
+// The values of ReplacementState.
+const (
+	Replaced ReplacementState = iota
+	Uncertain
+	Unreplaced
+)
+
+// ReplacementCounter compares a range or an incident with the rest of the log. It needs about 45 bytes for each name in the range, so it runs
 // in the operator's command and not on a node.
 type ReplacementCounter struct {
 	Logs []LogSummary
 	// ReplacementStart is that of the range's RenewalSchedule. An earlier certificate may be another server's, or be revoked next.
 	ReplacementStart mtc.Serial
-	ListNames        func(context.Context, *mtc.SerialRange) (*sequencerapi.CertificateNames, error)
+	ListNames        func(context.Context, *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error)
 	// ReportProgress is called after each page, never concurrently.
 	ReportProgress func(readEntryCount, totalEntryCount uint64)
 }
@@ -100,58 +102,43 @@ type nameUse struct {
 	replacementCount uint32
 }
 
-// CountReplacements reads the entries of serials, and then all that may replace them. Replacements are found by name, because
-// most ACME clients do not send "replaces".
+// CountReplacements reads the entries of serials, and then all that may replace them.
 func (c *ReplacementCounter) CountReplacements(ctx context.Context, serials mtc.SerialRange) (ReplacementCounts, error) {
-	pages, laterPages := c.listPages(serials), c.listPages(mtc.SerialRange{Start: max(serials.End, c.ReplacementStart), End: ^mtc.Serial(0)})
-	var readEntryCount, totalEntryCount uint64
-	for _, page := range slices.Concat(pages, laterPages) {
-		totalEntryCount += uint64(page.End - page.Start)
+	states, err := c.compareNames(ctx, serials, 0, func(*sequencerapi.CertificateNames, uint32) {})
+	var counts [Unreplaced + 1]int
+	for _, state := range states {
+		counts[state]++
 	}
-	visitPages := func(pages []mtc.SerialRange, visit func(*sequencerapi.CertificateNames)) error {
-		var mutex sync.Mutex
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(concurrentNamePages)
-		for _, page := range pages {
-			group.Go(func() error {
-				names, err := c.ListNames(ctx, &page)
-				if err != nil {
-					return err
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				visit(names)
-				readEntryCount += uint64(page.End - page.Start)
-				c.ReportProgress(readEntryCount, totalEntryCount)
-				return nil
-			})
-		}
-		return group.Wait()
-	}
+	return ReplacementCounts{Total: len(states), Unreplaced: counts[Unreplaced], Uncertain: counts[Uncertain]}, err
+}
 
+// compareNames returns the state of each certificate in serials, or of those in a set unless setID is 0. visit receives each page
+// of them, and the index of its first state. Replacements are found by name, because most ACME clients do not send "replaces".
+func (c *ReplacementCounter) compareNames(ctx context.Context, serials mtc.SerialRange, setID uint64,
+	visit func(names *sequencerapi.CertificateNames, firstIndex uint32),
+) ([]ReplacementState, error) {
+	pages, laterPages := ListPages(c.Logs, serials), ListPages(c.Logs, mtc.SerialRange{Start: max(serials.End, c.ReplacementStart), End: ^mtc.Serial(0)})
+	progress := NewPageProgress(c.ReportProgress, slices.Concat(pages, laterPages))
+	visitNames := func(pages []mtc.SerialRange, setID uint64, visit func(*sequencerapi.CertificateNames)) error {
+		return VisitPages(ctx, pages, progress, func(ctx context.Context, page mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
+			return c.ListNames(ctx, &sequencerapi.CertificateQuery{Start: page.Start, End: page.End, SetID: setID})
+		}, visit)
+	}
 	var index nameIndex
-	if err := visitPages(pages, index.addCertificates); err != nil || index.certificateCount == 0 {
-		return ReplacementCounts{}, err
+	err := visitNames(pages, setID, func(names *sequencerapi.CertificateNames) {
+		visit(names, index.certificateCount)
+		index.addCertificates(names)
+	})
+	if err != nil || index.certificateCount == 0 {
+		return nil, err
 	}
 	for _, uses := range &index.buckets {
 		slices.SortFunc(uses, func(a, b nameUse) int { return cmp.Compare(a.hash, b.hash) })
 	}
-	if err := visitPages(laterPages, index.addReplacements); err != nil {
-		return ReplacementCounts{}, err
+	if err := visitNames(laterPages, 0, index.addReplacements); err != nil {
+		return nil, err
 	}
 	return index.classifyCertificates(), nil
-}
-
-// listPages divides the certified entries of serials that may be unexpired.
-func (c *ReplacementCounter) listPages(serials mtc.SerialRange) (pages []mtc.SerialRange) {
-	for index, log := range c.Logs {
-		logNumber := uint16(index + 1)
-		end := min(serials.End, mtc.NewSerial(logNumber, log.Size))
-		for start := max(serials.Start, mtc.NewSerial(logNumber, log.ExpiredSize)); start < end; start += namePageEntries {
-			pages = append(pages, mtc.SerialRange{Start: start, End: min(end, start+namePageEntries)})
-		}
-	}
-	return pages
 }
 
 // nameIndex holds the names of the certificates in a range. Each bucket must be sorted by hash after the last addCertificates.
@@ -163,8 +150,11 @@ type nameIndex struct {
 
 func (x *nameIndex) addCertificates(names *sequencerapi.CertificateNames) {
 	hashes := names.NameHashes
-	for _, nameCount := range names.NameCounts {
+	for index, nameCount := range names.NameCounts {
 		for _, hash := range hashes[:nameCount] {
+			if len(names.States) > 0 && names.States[index] == sequencerapi.StateExpired {
+				break
+			}
 			bucket := &x.buckets[hash%nameBucketCount]
 			*bucket = append(*bucket, nameUse{hash: hash, certificateIndex: x.certificateCount})
 		}
@@ -182,20 +172,19 @@ func (x *nameIndex) addReplacements(names *sequencerapi.CertificateNames) {
 	}
 }
 
-func (x *nameIndex) classifyCertificates() ReplacementCounts {
-	const replaced, uncertain, unreplaced = 0, 1, 2
-	states := make([]uint8, x.certificateCount)
+func (x *nameIndex) classifyCertificates() []ReplacementState {
+	states := make([]ReplacementState, x.certificateCount)
 	for _, uses := range &x.buckets {
 		for len(uses) > 0 {
 			useCount := 1
 			for useCount < len(uses) && uses[useCount].hash == uses[0].hash {
 				useCount++
 			}
-			state := uint8(replaced)
+			state := Replaced
 			if replacementCount := int(uses[0].replacementCount); replacementCount == 0 {
-				state = unreplaced
+				state = Unreplaced
 			} else if replacementCount < useCount {
-				state = uncertain
+				state = Uncertain
 			}
 			for _, use := range uses[:useCount] {
 				states[use.certificateIndex] = max(states[use.certificateIndex], state)
@@ -203,9 +192,5 @@ func (x *nameIndex) classifyCertificates() ReplacementCounts {
 			uses = uses[useCount:]
 		}
 	}
-	var counts [3]int
-	for _, state := range states {
-		counts[state]++
-	}
-	return ReplacementCounts{Total: len(states), Unreplaced: counts[unreplaced], Uncertain: counts[uncertain]}
+	return states
 }

@@ -13,7 +13,7 @@ func checkSyntheticCount(t testing.TB, siteCount uint64) {
 	var lastReadCount, lastTotalCount uint64
 	counter := ReplacementCounter{
 		Logs: []LogSummary{{Size: siteCount + siteCount/2}},
-		ListNames: func(_ context.Context, serials *mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
+		ListNames: func(_ context.Context, serials *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
 			names := &sequencerapi.CertificateNames{Next: serials.End}
 			for index := serials.Start.Index(); index < serials.End.Index(); index++ {
 				names.NameCounts = append(names.NameCounts, 1)

@@ -44,6 +44,8 @@ func (e *Event) GetRevokedEnd() mtc.Serial {
 		return e.Revocation.Serial + 1
 	} else if e.RevokedRange != nil {
 		return e.RevokedRange.End
+	} else if e.RevokedSet != nil {
+		return e.RevokedSet.Serials.GetEnd()
 	}
 	return 0
 }

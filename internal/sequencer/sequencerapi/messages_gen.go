@@ -1359,8 +1359,8 @@ func (z *CRLSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CertificateNames) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Next))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NameCounts)))
 	for za0001 := range z.NameCounts {
@@ -1369,6 +1369,18 @@ func (z *CertificateNames) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NameHashes)))
 	for za0002 := range z.NameHashes {
 		o = msgp.AppendUint64(o, z.NameHashes[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Serials)))
+	for za0003 := range z.Serials {
+		o = msgp.AppendUint64(o, uint64(z.Serials[za0003]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NotAfters)))
+	for za0004 := range z.NotAfters {
+		o = msgp.AppendInt64(o, z.NotAfters[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0005 := range z.States {
+		o = msgp.AppendUint8(o, uint8(z.States[za0005]))
 	}
 	return
 }
@@ -1436,6 +1448,77 @@ func (z *CertificateNames) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serials")
+			return
+		}
+		if cap(z.Serials) >= int(zb0005) {
+			z.Serials = (z.Serials)[:zb0005]
+		} else {
+			z.Serials = make([]mtc.Serial, zb0005)
+		}
+		for za0003 := range z.Serials {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Serials", za0003)
+					return
+				}
+				z.Serials[za0003] = mtc.Serial(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotAfters")
+			return
+		}
+		if cap(z.NotAfters) >= int(zb0007) {
+			z.NotAfters = (z.NotAfters)[:zb0007]
+		} else {
+			z.NotAfters = make([]int64, zb0007)
+		}
+		for za0004 := range z.NotAfters {
+			z.NotAfters[za0004], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NotAfters", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States")
+			return
+		}
+		if cap(z.States) >= int(zb0008) {
+			z.States = (z.States)[:zb0008]
+		} else {
+			z.States = make([]CertificateState, zb0008)
+		}
+		for za0005 := range z.States {
+			{
+				var zb0009 uint8
+				zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0005)
+					return
+				}
+				z.States[za0005] = CertificateState(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1450,7 +1533,152 @@ func (z *CertificateNames) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CertificateNames) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NameCounts) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.NameHashes) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NameCounts) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.NameHashes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.NotAfters) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.States) * (msgp.Uint8Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CertificateQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, uint64(z.Start))
+	o = msgp.AppendUint64(o, uint64(z.End))
+	o = msgp.AppendUint64(o, z.SetID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Domains)))
+	for za0001 := range z.Domains {
+		o = msgp.AppendString(o, z.Domains[za0001])
+	}
+	o = msgp.AppendInt64(o, z.IssuedFrom)
+	o = msgp.AppendInt64(o, z.IssuedBefore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CertificateQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = mtc.Serial(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End")
+				return
+			}
+			z.End = mtc.Serial(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SetID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Domains")
+			return
+		}
+		if cap(z.Domains) >= int(zb0004) {
+			z.Domains = (z.Domains)[:zb0004]
+		} else {
+			z.Domains = make([]string, zb0004)
+		}
+		for za0001 := range z.Domains {
+			z.Domains[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Domains", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IssuedFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IssuedFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IssuedBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IssuedBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CertificateQuery) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Domains {
+		s += msgp.StringPrefixSize + len(z.Domains[za0001])
+	}
+	s += msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CertificateState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CertificateState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CertificateState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CertificateState) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -1921,8 +2149,8 @@ func (z *EntryTile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	if z.Landmark == nil {
 		o = msgp.AppendNil(o)
@@ -1965,6 +2193,24 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.RenewalWindow.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "RenewalWindow")
+			return
+		}
+	}
+	if z.SetBlock == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SetBlock.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SetBlock")
+			return
+		}
+	}
+	if z.RevokedSet == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.RevokedSet.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RevokedSet")
 			return
 		}
 	}
@@ -2155,6 +2401,44 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SetBlock = nil
+		} else {
+			if z.SetBlock == nil {
+				z.SetBlock = new(SetBlock)
+			}
+			bts, err = z.SetBlock.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SetBlock")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.RevokedSet = nil
+		} else {
+			if z.RevokedSet == nil {
+				z.RevokedSet = new(RevokedSet)
+			}
+			bts, err = z.RevokedSet.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedSet")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2194,6 +2478,16 @@ func (z *Event) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.RenewalWindow.Msgsize()
+	}
+	if z.SetBlock == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SetBlock.Msgsize()
+	}
+	if z.RevokedSet == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.RevokedSet.Msgsize()
 	}
 	return
 }
@@ -2698,6 +2992,530 @@ func (z *HistoryStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HistoryStatus) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.WaitReason)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Incident) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	o, err = z.Schedule.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Schedule")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Incident) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Schedule.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Schedule")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Incident) Msgsize() (s int) {
+	s = 1 + z.Window.Msgsize() + z.Schedule.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IncidentCounts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendInt(o, z.Replaced)
+	o = msgp.AppendInt(o, z.Uncertain)
+	o = msgp.AppendInt(o, z.Unreplaced)
+	o = msgp.AppendInt(o, z.RevokedReplaced)
+	o = msgp.AppendInt(o, z.RevokedUnreplaced)
+	o = msgp.AppendInt(o, z.Expired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IncidentCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Replaced, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uncertain, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncertain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unreplaced, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RevokedReplaced, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevokedReplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RevokedUnreplaced, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevokedUnreplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expired, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IncidentCounts) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IncidentHistories) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Histories)))
+	for za0001 := range z.Histories {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Histories[za0001].Window.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Histories", za0001, "Window")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Histories[za0001].Samples)))
+		for za0002 := range z.Histories[za0001].Samples {
+			o, err = z.Histories[za0001].Samples[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Histories", za0001, "Samples", za0002)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IncidentHistories) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Histories")
+			return
+		}
+		if cap(z.Histories) >= int(zb0002) {
+			z.Histories = (z.Histories)[:zb0002]
+		} else {
+			z.Histories = make([]IncidentHistory, zb0002)
+		}
+		for za0001 := range z.Histories {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Histories", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Histories[za0001].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Histories", za0001, "Window")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Histories", za0001, "Samples")
+					return
+				}
+				if cap(z.Histories[za0001].Samples) >= int(zb0004) {
+					z.Histories[za0001].Samples = (z.Histories[za0001].Samples)[:zb0004]
+				} else {
+					z.Histories[za0001].Samples = make([]IncidentSample, zb0004)
+				}
+				for za0002 := range z.Histories[za0001].Samples {
+					bts, err = z.Histories[za0001].Samples[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Histories", za0001, "Samples", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IncidentHistories) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Histories {
+		s += 1 + z.Histories[za0001].Window.Msgsize() + msgp.ArrayHeaderSize
+		for za0002 := range z.Histories[za0001].Samples {
+			s += z.Histories[za0001].Samples[za0002].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IncidentHistory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
+	for za0001 := range z.Samples {
+		o, err = z.Samples[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Samples", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IncidentHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Samples")
+			return
+		}
+		if cap(z.Samples) >= int(zb0002) {
+			z.Samples = (z.Samples)[:zb0002]
+		} else {
+			z.Samples = make([]IncidentSample, zb0002)
+		}
+		for za0001 := range z.Samples {
+			bts, err = z.Samples[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Samples", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IncidentHistory) Msgsize() (s int) {
+	s = 1 + z.Window.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Samples {
+		s += z.Samples[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IncidentList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Incidents)))
+	for za0001 := range z.Incidents {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Incidents[za0001].Window.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Incidents", za0001, "Window")
+			return
+		}
+		o, err = z.Incidents[za0001].Schedule.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Incidents", za0001, "Schedule")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IncidentList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incidents")
+			return
+		}
+		if cap(z.Incidents) >= int(zb0002) {
+			z.Incidents = (z.Incidents)[:zb0002]
+		} else {
+			z.Incidents = make([]Incident, zb0002)
+		}
+		for za0001 := range z.Incidents {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incidents", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Incidents[za0001].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Incidents", za0001, "Window")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Incidents[za0001].Schedule.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Incidents", za0001, "Schedule")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IncidentList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Incidents {
+		s += 1 + z.Incidents[za0001].Window.Msgsize() + z.Incidents[za0001].Schedule.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IncidentSample) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.IncidentName)
+	o = msgp.AppendUint64(o, z.SetID)
+	o = msgp.AppendInt64(o, z.Time)
+	o, err = z.Counts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Counts")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IncidentSample) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IncidentName, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncidentName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SetID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Counts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IncidentSample) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.Int64Size + z.Counts.Msgsize()
 	return
 }
 
@@ -3492,14 +4310,17 @@ func (z *RenewalSchedule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
 	o = msgp.AppendInt64(o, z.WindowStart)
 	o = msgp.AppendInt64(o, z.WindowEnd)
 	o = msgp.AppendString(o, z.ExplanationURL)
 	o = msgp.AppendUint64(o, uint64(z.NextSerial))
+	o = msgp.AppendString(o, z.IncidentName)
+	o = msgp.AppendUint64(o, z.SetID)
+	o = msgp.AppendInt(o, z.SetSize)
 	return
 }
 
@@ -3572,6 +4393,30 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncidentName, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncidentName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SetID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SetSize, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3586,7 +4431,7 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalWindow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -4533,6 +5378,83 @@ func (z *RevokeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RevokeSetsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sets)))
+	for za0001 := range z.Sets {
+		o, err = z.Sets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.AwaitsList)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RevokeSetsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets")
+			return
+		}
+		if cap(z.Sets) >= int(zb0002) {
+			z.Sets = (z.Sets)[:zb0002]
+		} else {
+			z.Sets = make([]RevokedSet, zb0002)
+		}
+		for za0001 := range z.Sets {
+			bts, err = z.Sets[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sets", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AwaitsList, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsList")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RevokeSetsRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sets {
+		s += z.Sets[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RevokedRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -4599,6 +5521,110 @@ func (z *RevokedRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RevokedRange) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RevokedSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Serials.Start))
+	o = msgp.AppendBytes(o, z.Serials.Data)
+	o = msgp.AppendInt64(o, z.NotAfter)
+	o = msgp.AppendInt(o, z.Reason)
+	o = msgp.AppendInt64(o, z.RevokedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RevokedSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serials")
+			return
+		}
+		for zb0002 > 0 {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Serials", "Start")
+					return
+				}
+				z.Serials.Start = mtc.Serial(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Serials.Data, bts, err = msgp.ReadBytesBytes(bts, z.Serials.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Serials", "Data")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotAfter, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reason, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RevokedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevokedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RevokedSet) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Serials.Data) + msgp.Int64Size + msgp.IntSize + msgp.Int64Size
 	return
 }
 
@@ -5068,6 +6094,63 @@ func (z *SealedTree) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SerialBlock) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Start))
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SerialBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = mtc.Serial(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SerialBlock) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z SerialRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -5112,6 +6195,92 @@ func (z *SerialRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SerialRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SetBlock) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.SetID)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Serials.Start))
+	o = msgp.AppendBytes(o, z.Serials.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.SetID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serials")
+			return
+		}
+		for zb0002 > 0 {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Serials", "Start")
+					return
+				}
+				z.Serials.Start = mtc.Serial(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Serials.Data, bts, err = msgp.ReadBytesBytes(bts, z.Serials.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Serials", "Data")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetBlock) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Serials.Data)
 	return
 }
 

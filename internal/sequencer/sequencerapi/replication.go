@@ -168,6 +168,8 @@ type Event struct {
 	BlockedKey    *BlockedKey
 	RevokedRange  *RevokedRange
 	RenewalWindow *RenewalWindow
+	SetBlock      *SetBlock
+	RevokedSet    *RevokedSet
 }
 
 // LandmarkRecord is a landmark with the hashes of its two subtrees.

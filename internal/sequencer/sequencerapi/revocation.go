@@ -83,6 +83,11 @@ type RenewalWindow struct {
 	ExplanationURL         string
 	// NextSerial is set by the leader to the first unassigned serial number. It is 0 in windows from before format version 3.
 	NextSerial mtc.Serial
+	// The window of an incident applies only to the members of the set with SetID, which had SetSize of them at its creation.
+	// The three fields are zero for a range.
+	IncidentName string
+	SetID        uint64
+	SetSize      int
 }
 
 // CRLPartitionCount is the number of CRLs that together list every revoked certificate.

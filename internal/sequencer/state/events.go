@@ -21,8 +21,10 @@ func (m *Machine) addEvent(batch *pebble.Batch, event sequencerapi.Event) error 
 	event.Position = m.NextEvent
 	m.NextEvent++
 	m.indexEvent(&event)
-	if revocation := event.Revocation; revocation != nil {
+	if event.Revocation != nil || event.RevokedSet != nil {
 		m.LastRevocation = event.Position
+	}
+	if revocation := event.Revocation; revocation != nil {
 		if err := batch.Set(makeRevocationKey(revocation.Serial, event.Position), rpc.Encode(revocation), nil); err != nil {
 			return err
 		}
@@ -64,17 +66,19 @@ func (m *Machine) visitEvents(database pebble.Reader, start sequencerapi.EventPo
 func ListEvents(database pebble.Reader, start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
 	start = min(start, end)
 	list := &sequencerapi.EventList{Events: make([]sequencerapi.Event, 0, min(end-start, maxListedEvents)), Next: end}
+	blockBytes := 0
 	return list, visitKeys(database, makeEventKey(start), makeEventKey(end), func(iterator *pebble.Iterator) error {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
 			var event sequencerapi.Event // rpc.Decode would allocate it.
 			if _, err := event.UnmarshalMsg(iterator.Value()); err != nil {
 				return fmt.Errorf("decoding the event with key %x: %w", iterator.Key(), err)
 			}
-			if len(list.Events) == maxListedEvents {
+			if len(list.Events) == maxListedEvents || blockBytes >= sequencerapi.MaxListedBlockBytes {
 				list.Next = event.Position
 				break
 			}
 			list.Events = append(list.Events, event)
+			blockBytes += event.CountBlockBytes()
 		}
 		return nil
 	})

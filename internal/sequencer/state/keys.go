@@ -24,6 +24,7 @@ const (
 	prefixUnclaimed  = 'U' // leaf hash, serial number: nothing
 	prefixDeferred   = 'D' // hash of the value: sequencerapi.Event
 	prefixAges       = 'T' // retention.Timeline
+	prefixSample     = 'I' // set ID, incident name, 0, interval: sequencerapi.IncidentSample
 	prefixAccounts   = 'A' // shard, part: see partCopyPosition
 )
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -113,7 +114,7 @@ func (m landmarkApplier) deleteRecords(batch *pebble.Batch, logNumber uint16, ex
 		return nil
 	}
 	log.RetainedCount = log.ExpiredSize - revocationStart
-	return deleteRevocations(batch, logNumber, revocationStart)
+	return errors.Join(deleteRevocations(batch, logNumber, revocationStart), m.deleteExpiredSets(batch), m.deleteExpiredSamples(batch))
 }
 
 // replayWallClockDeletion applies the command of an earlier release, which has no running time. All replicas must agree on

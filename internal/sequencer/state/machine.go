@@ -219,6 +219,12 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return revoker{m}.applyRevokedRange(batch, *c.MergedRange, true, c.Time)
 	case c.RenewalWindow != nil:
 		return nil, revoker{m}.applyRenewalWindow(batch, c.RenewalWindow)
+	case c.SetBlock != nil:
+		return nil, revoker{m}.applySetBlock(batch, c.SetBlock)
+	case len(c.RevokedSets) > 0:
+		return nil, revoker{m}.applyRevokedSets(batch, c.RevokedSets, c.Time)
+	case c.IncidentSample != nil:
+		return nil, applySample(batch, c.IncidentSample, c.Time)
 	case c.CRL != nil:
 		return revoker{m}.applyCRL(c.CRL, c.Time), nil
 	case c.Accounts != nil:

@@ -143,8 +143,8 @@ func (z *Certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -303,6 +303,32 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.RepeatedEvents[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "RepeatedEvents", za0001)
+			return
+		}
+	}
+	if z.SetBlock == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SetBlock.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SetBlock")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedSets)))
+	for za0002 := range z.RevokedSets {
+		o, err = z.RevokedSets[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RevokedSets", za0002)
+			return
+		}
+	}
+	if z.IncidentSample == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.IncidentSample.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IncidentSample")
 			return
 		}
 	}
@@ -778,6 +804,65 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SetBlock = nil
+		} else {
+			if z.SetBlock == nil {
+				z.SetBlock = new(sequencerapi.SetBlock)
+			}
+			bts, err = z.SetBlock.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SetBlock")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevokedSets")
+			return
+		}
+		if cap(z.RevokedSets) >= int(zb0007) {
+			z.RevokedSets = (z.RevokedSets)[:zb0007]
+		} else {
+			z.RevokedSets = make([]sequencerapi.RevokedSet, zb0007)
+		}
+		for za0002 := range z.RevokedSets {
+			bts, err = z.RevokedSets[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedSets", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IncidentSample = nil
+		} else {
+			if z.IncidentSample == nil {
+				z.IncidentSample = new(sequencerapi.IncidentSample)
+			}
+			bts, err = z.IncidentSample.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IncidentSample")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -874,6 +959,20 @@ func (z *Command) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.RepeatedEvents {
 		s += z.RepeatedEvents[za0001].Msgsize()
+	}
+	if z.SetBlock == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SetBlock.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.RevokedSets {
+		s += z.RevokedSets[za0002].Msgsize()
+	}
+	if z.IncidentSample == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.IncidentSample.Msgsize()
 	}
 	return
 }

@@ -52,6 +52,10 @@ type Command struct {
 	CheckedHistoryID uint64
 	// RepeatedEvents stands for a field of the second group.
 	RepeatedEvents []sequencerapi.Event
+	// SetBlock, RevokedSets and IncidentSample each stand for a field of the second group.
+	SetBlock       *sequencerapi.SetBlock
+	RevokedSets    []sequencerapi.RevokedSet
+	IncidentSample *sequencerapi.IncidentSample
 }
 
 // Seal is a checkpoint that the CA key may sign once it is committed (I1).

@@ -43,6 +43,9 @@ func (m revoker) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.
 	if err != nil {
 		return false, err
 	}
+	if previous == nil {
+		previous = m.findSetRevocation(revocation.Serial)
+	}
 	revocation.RevokedAt = now
 	if previous != nil {
 		if previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise {

@@ -13,11 +13,13 @@ import (
 type RevocationScope struct {
 	NextEvent     sequencerapi.EventPosition
 	revokedRanges []sequencerapi.RevokedRange
+	// SetEvents is logstore.SetIndex.Events.
+	SetEvents []sequencerapi.Event
 }
 
 // GetRevocationScope returns the scope of the revocations that are applied now.
 func (v *View) GetRevocationScope() RevocationScope {
-	return RevocationScope{v.machine.NextEvent, v.machine.events.RevokedRanges}
+	return RevocationScope{v.machine.NextEvent, v.machine.events.RevokedRanges, v.machine.events.Sets.Events}
 }
 
 // Includes reports whether s has every revocation that is applied in v.

@@ -161,13 +161,15 @@ func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.
 	return result, nil
 }
 
-// repeatEvent gives a revocation, range or blocked key the next position, unless it is in effect. Its result is nil or a refusal.
+// repeatEvent gives a revocation, range, set or blocked key the next position, unless it is in effect. Its result is nil or a refusal.
 func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
 	switch {
 	case event.Revocation != nil:
 		_, err = m.revokeCertificate(batch, *event.Revocation, now)
 	case event.RevokedRange != nil:
 		return m.applyRevokedRange(batch, *event.RevokedRange, true, now)
+	case event.RevokedSet != nil:
+		err = m.applyRevokedSets(batch, []sequencerapi.RevokedSet{*event.RevokedSet}, now)
 	case event.BlockedKey != nil && !m.blockedKeys[event.BlockedKey.Hash]:
 		err = m.addEvent(batch, *event)
 	}

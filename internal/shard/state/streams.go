@@ -161,31 +161,39 @@ func findSpan(reader writebuffer.Reader, position shardapi.Position) (found Span
 }
 
 // FindIssuance looks for the record with serial in the logs of the CA with caIndex. Within an epoch, serial numbers grow with sequence numbers.
-func (s *State) FindIssuance(reader writebuffer.Reader, caIndex int, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
+func (s *State) FindIssuance(reader writebuffer.Reader, caIndex int, serial mtc.Serial) (*shardapi.IssuanceReply, error) {
 	for _, searched := range s.metadata.Streams {
 		if shardapi.GetCAIndex(searched.Epoch) != caIndex {
 			continue
 		}
-		var candidate Span // the first that ends after serial
-		sort.Search(int(searched.Certified), func(sequence int) bool {
-			var found Span
-			err = cmp.Or(err, scanSpans(reader, searched.Epoch, uint64(sequence), func(next Span) bool {
-				if next.FirstSerial != 0 {
-					found = next
-				}
-				return next.FirstSerial == 0
-			}))
-			if found.Count > 0 && found.FirstSerial+mtc.Serial(found.Count) <= serial {
-				return false
-			}
-			candidate = found
-			return true
-		})
-		if offset := uint64(serial - candidate.FirstSerial); err == nil && offset < candidate.Count {
+		candidate, err := findSpanEndingAfter(reader, searched.Epoch, searched.Certified, serial)
+		if err != nil {
+			return nil, err
+		}
+		if offset := uint64(serial - candidate.FirstSerial); offset < candidate.Count {
 			return s.ReadIssuanceReply(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
 		}
 	}
-	return &shardapi.IssuanceReply{}, err
+	return &shardapi.IssuanceReply{}, nil
+}
+
+// findSpanEndingAfter returns the first span of epoch that ends after serial, or a zero one. certifiedCount is the stream's certified position.
+func findSpanEndingAfter(reader writebuffer.Reader, epoch uint16, certifiedCount uint64, serial mtc.Serial) (candidate Span, err error) {
+	sort.Search(int(certifiedCount), func(sequence int) bool {
+		var found Span
+		err = cmp.Or(err, scanSpans(reader, epoch, uint64(sequence), func(next Span) bool {
+			if next.FirstSerial != 0 {
+				found = next
+			}
+			return next.FirstSerial == 0
+		}))
+		if found.Count > 0 && found.FirstSerial+mtc.Serial(found.Count) <= serial {
+			return false
+		}
+		candidate = found
+		return true
+	})
+	return candidate, err
 }
 
 func (s Span) contains(sequence uint64) bool { return sequence-s.FirstSequence < s.Count }

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, fetchJSON, updateChildren } from "./dom.js";
 import { capitalizeText, formatClock, formatCount, formatDuration, formatLatency, formatRate } from "./format.js";
+import { showIncidents } from "./incidents.js";
 import { drawPlot } from "./plot.js";
 
 const refreshMilliseconds = 2000;
@@ -47,11 +48,12 @@ function showFigures({ issuance, landmarks, landmark_error: landmarkError, time 
 }
 
 // The plots start just before the oldest certificate, so that a short burst is readable.
-function showPlots({ issuance }) {
+function showPlots({ issuance, incidents, time }) {
   const start = Math.min(issuance.findIndex((sample) => sample.rate > 0) - 1, issuance.length - minPlottedSampleCount);
   const samples = issuance.slice(Math.max(0, start));
   drawPlot(getElement("rate-plot"), samples, ["rate"], formatRate);
   drawPlot(getElement("latency-plot"), samples, ["p50", "p99"], formatLatency);
+  showIncidents({ incidents, time });
 }
 
 function showTable(id, rows, emptyText) {

@@ -66,12 +66,12 @@ function createDots(samples, key, { getX, getY }) {
 
 // Each sample has a column that shows its values while the pointer is over it.
 function createReadouts(samples, keys, { right, bottom, getX }, formatValue) {
-  const width = getX(samples[1].time) - getX(samples[0].time);
-  return samples.map((sample) => {
+  return samples.map((sample, index) => {
     const x = getX(sample.time);
+    const [start, end] = [samples[index - 1] ?? sample, samples[index + 1] ?? sample].map((neighbor) => (x + getX(neighbor.time)) / 2);
     const values = keys.filter((key) => key in sample).map((key) => `${key} ${formatValue(sample[key])}`);
     return createShape("g", { class: "readout" },
-      createShape("rect", { x: x - width / 2, y: 0, width, height: bottom }),
+      createShape("rect", { x: start, y: 0, width: end - start, height: bottom }),
       createShape("line", { x1: x, x2: x, y1: margin.top, y2: bottom }),
       createShape("text", { x: right, y: 12, "text-anchor": "end" }, [formatClock(sample.time), ...values].join(" · ")));
   });

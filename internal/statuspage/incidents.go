@@ -1,0 +1,45 @@
+package statuspage
+
+import (
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+type incident struct {
+	Name        string           `json:"name"`
+	Size        int              `json:"size"`
+	WindowStart int64            `json:"window_start"`
+	WindowEnd   int64            `json:"window_end"`
+	Samples     []incidentSample `json:"samples"`
+}
+
+// incidentSample counts unexpired certificates. One may be both replaced and revoked.
+type incidentSample struct {
+	Time      int64 `json:"time"`
+	Unexpired int   `json:"unexpired"`
+	Replaced  int   `json:"replaced"`
+	Revoked   int   `json:"revoked"`
+}
+
+// fetchIncidents returns none while the sequencer has no leader, which the page shows as a problem.
+func (ca *CA) fetchIncidents() (incidents []incident) {
+	list, err := sequencerapi.ListIncidentHistories.Call(ca.Sequencer, &rpc.Empty{}, nodeapi.StatusTimeout)
+	if err != nil {
+		return nil
+	}
+	for _, history := range list.Histories {
+		window := history.Window
+		added := incident{Name: window.IncidentName, Size: window.SetSize, WindowStart: window.WindowStart, WindowEnd: window.WindowEnd}
+		for _, sample := range history.Samples {
+			counts := sample.Counts
+			revokedCount := counts.RevokedReplaced + counts.RevokedUnreplaced
+			added.Samples = append(added.Samples, incidentSample{
+				Time: sample.Time, Unexpired: counts.Replaced + counts.Uncertain + counts.Unreplaced + revokedCount,
+				Replaced: counts.Replaced + counts.RevokedReplaced, Revoked: revokedCount,
+			})
+		}
+		incidents = append(incidents, added)
+	}
+	return incidents
+}
