@@ -51,3 +51,15 @@ One run, without ACME load or replacements, at a load average of about 30; [the 
 The second release's `mtca verify` rejected a real certificate of that incident with a snapshot and with a CRL that had it as a range, and accepted its neighbor with both.
 
 Not measured: the CPU time of a renewal during an incident, and a storm whose certificates all share one CRL partition.
+
+## Two wrong answers that an independent test found (model-labelled)
+
+**Another server's routine renewal counted as the replacement**, so `--replaced` revoked a certificate that was still in use. A range contains both servers' certificates and calls them uncertain; a set by account
+or method contains only one. About a fifth of all 7-day certificates are renewed within any 12 hours.
+
+| Option | Result |
+|---|---|
+| A replacement must belong to the member's account | Not built. It needs an issuance record for each replacement, and misses two servers of one account. |
+| **Each valid, earlier certificate outside the set needs a replacement too** | Chosen. It costs a further scan of the log. A site's own previous certificate counts as well, so up to half of the members stay uncertain for up to 2.3 days, and are left to `--all`. |
+
+**Certificates in the abandoned record of a closed log were no members.** After `recover`, subscribers may have them. Selections omitted them, and `revoke --all` exited with 0 without revoking them. They are now omitted only as replacements.

@@ -25,7 +25,10 @@ func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery
 		return
 	}
 	log, sizes, events := l.state.GetStore(logNumber), l.state.GetLog(logNumber), l.state.GetEvents()
-	start, end := max(query.Start.Index(), sizes.ExpiredSize, log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.CertifiedSize-sizes.AbandonedCount)
+	start, end := max(query.Start.Index(), sizes.ExpiredSize, log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.CertifiedSize)
+	if query.OmitsAbandoned {
+		end = min(end, sizes.CertifiedSize-sizes.AbandonedCount)
+	}
 	if start >= end {
 		reply(&sequencerapi.CertificateNames{Next: query.End}, nil)
 		return
@@ -83,7 +86,7 @@ func (s *certificateScan) readCertificates(log *logstore.Log) (*sequencerapi.Cer
 	isForSet := s.query.SetID != 0
 	for offset, encoded := range entries {
 		serial := s.serials.Start + mtc.Serial(offset)
-		if isForSet && !s.events.Sets.Contains(s.query.SetID, serial) {
+		if isForSet && !s.events.Sets.Contains(s.query.SetID, serial) || s.query.ExcludedSetID != 0 && s.events.Sets.Contains(s.query.ExcludedSetID, serial) {
 			continue
 		}
 		entry, err := mtc.ParseEntry(encoded)

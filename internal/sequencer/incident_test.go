@@ -252,9 +252,11 @@ func TestRevokedMemberKeepsItsReplacement(t *testing.T) {
 	cluster.StepClock(4 * day)
 	issueCertificate("shared.test")
 	revokeAsSet(cluster, members[1])
-	checkCounts("after one of two servers has renewed", sequencerapi.IncidentCounts{Expired: 1, Uncertain: 1, RevokedUnreplaced: 1})
+	checkCounts("after one of three servers has renewed", sequencerapi.IncidentCounts{Expired: 1, Uncertain: 1, RevokedUnreplaced: 1})
 	issueCertificate("shared.test")
-	checkCounts("after both have", sequencerapi.IncidentCounts{Expired: 1, Replaced: 1, RevokedReplaced: 1})
+	checkCounts("after two, of which one may be outside the incident", sequencerapi.IncidentCounts{Expired: 1, Uncertain: 1, RevokedUnreplaced: 1})
+	issueCertificate("shared.test")
+	checkCounts("after all three", sequencerapi.IncidentCounts{Expired: 1, Replaced: 1, RevokedReplaced: 1})
 
 	requests := listMembers(t, cluster).PlanRevocation(reasonSuperseded, func(member sequenceradmin.Member) bool { return member.State != sequencerapi.StateRevoked })
 	testutil.Must(callLeader(cluster, sequencerapi.RevokeSets, (*sequencerapi.RevokeSetsRequest)(&requests[0])))

@@ -3,6 +3,7 @@ package sequenceradmin
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -98,8 +99,9 @@ type ReplacementCounter struct {
 type nameUse struct {
 	hash             uint64
 	certificateIndex uint32
-	// replacementCount is used only in the first element with this hash.
-	replacementCount uint32
+	// Only the first element with this hash has these counts, which saturate. outsiderCount is that of the earlier
+	// certificates outside an incident.
+	replacementCount, outsiderCount uint16
 }
 
 // CountReplacements reads the entries of serials, and then all that may replace them.
@@ -114,18 +116,25 @@ func (c *ReplacementCounter) CountReplacements(ctx context.Context, serials mtc.
 
 // compareNames returns the state of each certificate in serials, or of those in a set unless setID is 0. visit receives each page
 // of them, and the index of its first state. Replacements are found by name, because most ACME clients do not send "replaces".
+// So a server with a certificate outside the set may have obtained one of them, and a name needs one more for each such certificate.
 func (c *ReplacementCounter) compareNames(ctx context.Context, serials mtc.SerialRange, setID uint64,
 	visit func(names *sequencerapi.CertificateNames, firstIndex uint32),
 ) ([]ReplacementState, error) {
 	pages, laterPages := ListPages(c.Logs, serials), ListPages(c.Logs, mtc.SerialRange{Start: max(serials.End, c.ReplacementStart), End: ^mtc.Serial(0)})
-	progress := NewPageProgress(c.ReportProgress, slices.Concat(pages, laterPages))
-	visitNames := func(pages []mtc.SerialRange, setID uint64, visit func(*sequencerapi.CertificateNames)) error {
+	var earlierPages []mtc.SerialRange
+	if setID != 0 && len(laterPages) > 0 {
+		earlierPages = ListPages(c.Logs, mtc.SerialRange{End: laterPages[0].Start})
+	}
+	progress := NewPageProgress(c.ReportProgress, slices.Concat(pages, laterPages, earlierPages))
+	visitNames := func(pages []mtc.SerialRange, query sequencerapi.CertificateQuery, visit func(*sequencerapi.CertificateNames)) error {
 		return VisitPages(ctx, pages, progress, func(ctx context.Context, page mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
-			return c.ListNames(ctx, &sequencerapi.CertificateQuery{Start: page.Start, End: page.End, SetID: setID})
+			pageQuery := query
+			pageQuery.Start, pageQuery.End = page.Start, page.End
+			return c.ListNames(ctx, &pageQuery)
 		}, visit)
 	}
 	var index nameIndex
-	err := visitNames(pages, setID, func(names *sequencerapi.CertificateNames) {
+	err := visitNames(pages, sequencerapi.CertificateQuery{SetID: setID}, func(names *sequencerapi.CertificateNames) {
 		visit(names, index.certificateCount)
 		index.addCertificates(names)
 	})
@@ -135,7 +144,10 @@ func (c *ReplacementCounter) compareNames(ctx context.Context, serials mtc.Seria
 	for _, uses := range &index.buckets {
 		slices.SortFunc(uses, func(a, b nameUse) int { return cmp.Compare(a.hash, b.hash) })
 	}
-	if err := visitNames(laterPages, 0, index.addReplacements); err != nil {
+	if err := visitNames(laterPages, sequencerapi.CertificateQuery{OmitsAbandoned: true}, index.addReplacements); err != nil {
+		return nil, err
+	}
+	if err := visitNames(earlierPages, sequencerapi.CertificateQuery{ExcludedSetID: setID}, index.addOutsiders); err != nil {
 		return nil, err
 	}
 	return index.classifyCertificates(), nil
@@ -163,11 +175,27 @@ func (x *nameIndex) addCertificates(names *sequencerapi.CertificateNames) {
 	}
 }
 
+// findFirstUse returns nil for a name that is not in the index.
+func (x *nameIndex) findFirstUse(hash uint64) *nameUse {
+	uses := x.buckets[hash%nameBucketCount]
+	if first, found := slices.BinarySearchFunc(uses, hash, func(use nameUse, hash uint64) int { return cmp.Compare(use.hash, hash) }); found {
+		return &uses[first]
+	}
+	return nil
+}
+
 func (x *nameIndex) addReplacements(names *sequencerapi.CertificateNames) {
 	for _, hash := range names.NameHashes {
-		uses := x.buckets[hash%nameBucketCount]
-		if first, found := slices.BinarySearchFunc(uses, hash, func(use nameUse, hash uint64) int { return cmp.Compare(use.hash, hash) }); found {
-			uses[first].replacementCount++
+		if use := x.findFirstUse(hash); use != nil && use.replacementCount < math.MaxUint16 {
+			use.replacementCount++
+		}
+	}
+}
+
+func (x *nameIndex) addOutsiders(names *sequencerapi.CertificateNames) {
+	for _, hash := range names.NameHashes {
+		if use := x.findFirstUse(hash); use != nil && use.outsiderCount < math.MaxUint16 {
+			use.outsiderCount++
 		}
 	}
 }
@@ -183,7 +211,7 @@ func (x *nameIndex) classifyCertificates() []ReplacementState {
 			state := Replaced
 			if replacementCount := int(uses[0].replacementCount); replacementCount == 0 {
 				state = Unreplaced
-			} else if replacementCount < useCount {
+			} else if replacementCount < useCount+int(uses[0].outsiderCount) {
 				state = Uncertain
 			}
 			for _, use := range uses[:useCount] {

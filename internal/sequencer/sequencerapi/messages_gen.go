@@ -1540,8 +1540,8 @@ func (z *CertificateNames) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CertificateQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
 	o = msgp.AppendUint64(o, z.SetID)
@@ -1551,6 +1551,8 @@ func (z *CertificateQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.IssuedFrom)
 	o = msgp.AppendInt64(o, z.IssuedBefore)
+	o = msgp.AppendUint64(o, z.ExcludedSetID)
+	o = msgp.AppendBool(o, z.OmitsAbandoned)
 	return
 }
 
@@ -1632,6 +1634,22 @@ func (z *CertificateQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExcludedSetID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExcludedSetID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsAbandoned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsAbandoned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1650,7 +1668,7 @@ func (z *CertificateQuery) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

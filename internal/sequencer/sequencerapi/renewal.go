@@ -49,6 +49,10 @@ type CertificateQuery struct {
 	Domains []string
 	// IssuedFrom and IssuedBefore bound notBefore, in Unix seconds.
 	IssuedFrom, IssuedBefore int64
+	// ExcludedSetID omits the members of a set.
+	ExcludedSetID uint64
+	// OmitsAbandoned omits the entries of a log's abandoned record, which a subscriber may or may not have received.
+	OmitsAbandoned bool
 }
 
 // CertificateState says whether a certificate is valid. Expiry takes precedence over a revocation.
