@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -201,6 +202,26 @@ func TestKeyOfAnAccountFromAnotherFrontendIsNotCertified(t *testing.T) {
 	}
 	testutil.RequireNoError(t, second.finalize(owner, order, generateKey()))
 	second.waitForOrder(order, acme.StatusValid)
+}
+
+func TestCAACheckOverlapsTheKeyCheckButStoresNothingBeforeIt(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner, key, hasCheckedCAA := node.registerAccount(generateKey()), generateKey(), make(chan struct{})
+	order := node.prepareOrder(owner, "a.test")
+	node.registerAccount(key)
+	node.config.Validator = scriptedValidator{checkCAA: sync.OnceFunc(func() { close(hasCheckedCAA) })}
+	node.shards[0].interceptOnce(shardapi.GetKeyClaim.ID(), func(send func() ([]byte, error)) ([]byte, error) {
+		select {
+		case <-hasCheckedCAA:
+			time.Sleep(2 * slowCheckDelay)
+		case <-time.After(holdTimeout):
+			t.Error("the CAA check waits for the check of the key")
+		}
+		return send()
+	})
+	checkProblem(t, node.finalize(owner, order, key), acme.BadCSR)
+	testutil.RequireNoError(t, node.finalize(owner, order, generateKey()))
+	node.waitForOrder(order, acme.StatusValid)
 }
 
 func TestEntryInFlightDoesNotOutliveADeactivation(t *testing.T) {

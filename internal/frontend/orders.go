@@ -104,7 +104,7 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 		var err error
 		switch status := state.CurrentStatus(); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
-			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo, time.Time{}).start(f, e)()
+			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo, nil).start(f, e)()
 			if errors.Is(err, errJobRunning) {
 				reply, err = f.fetchOrder(e, shardapi.OrderRequest{})
 			}
