@@ -200,7 +200,11 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account, client
 	defer reservation.Refund()
 	stopTimer := j.watchCheck(ctx, cancel, f, client)
 	defer stopTimer()
+	startTime := time.Now()
 	commit, err := j.check(ctx, reservation)
+	if f.config.ReportValidationTime != nil && !j.key.isFinalization() {
+		f.config.ReportValidationTime(time.Since(startTime))
+	}
 	stopTimer()
 	cancel()
 	releaseSlot()

@@ -34,14 +34,15 @@ func (n *node) startFrontend() (*role, error) {
 		return nil, err
 	}
 	server, err := frontend.New(frontend.Config{
-		Number:      uint16(n.config.Member.Number - 1),
-		BaseURL:     n.config.Cluster.ACME.URL,
-		CheckCA:     n.checkCAIsPrepared,
-		Validator:   validator,
-		Clock:       n.loop,
-		MaxJobCount: jobCount,
-		WaitForCPU:  n.probe.WaitForCPU,
-		Mux:         n.mux, Logger: n.logger, Registerer: n.registry,
+		Number:               uint16(n.config.Member.Number - 1),
+		BaseURL:              n.config.Cluster.ACME.URL,
+		CheckCA:              n.checkCAIsPrepared,
+		Validator:            validator,
+		Clock:                n.loop,
+		MaxJobCount:          jobCount,
+		ReportValidationTime: n.peers.dialer.ReportExternalWait,
+		WaitForCPU:           n.probe.WaitForCPU,
+		Mux:                  n.mux, Logger: n.logger, Registerer: n.registry,
 	}, settings)
 	if err != nil {
 		validator.Close()

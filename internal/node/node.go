@@ -26,6 +26,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/telemetry"
 	"heliotrope.example/mtca/internal/useragent"
 	"heliotrope.example/mtca/internal/walarchive"
@@ -147,7 +148,7 @@ func newNode(configPath string) (*node, error) {
 	n.peers.newHooks, n.effectiveConfig = n.newPeerHooks, settings
 	n.peers.dialer = rpc.NewDialer(n.newInternalTLSConfig)
 	if settings.Role == config.RoleFrontend {
-		n.peers.dialer.EnableBatchPeriod()
+		n.peers.dialer.EnableBatchPeriod(socketloop.FollowBatchPeriod)
 	}
 	return n, nil
 }

@@ -30,7 +30,12 @@ func NewDialer(getTLSConfig func() *tls.Config) *Dialer {
 
 // EnableBatchPeriod makes all clients send at the same instants while the process is busy. It must precede Dial. It is
 // for a node whose calls are independent of each other; the messages of the others already carry batches.
-func (d *Dialer) EnableBatchPeriod() { d.pacer = newPacer() }
+// onChange receives each new period, or 0 for none, and must not block.
+func (d *Dialer) EnableBatchPeriod(onChange func(period time.Duration)) { d.pacer = newPacer(onChange) }
+
+// ReportExternalWait notes that work which makes calls has also waited for duration on something outside the cluster.
+// It requires EnableBatchPeriod.
+func (d *Dialer) ReportExternalWait(duration time.Duration) { d.pacer.countExternalWait(duration) }
 
 // Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
 // at once with ErrUnavailable until the node answers again.

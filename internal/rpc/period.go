@@ -24,6 +24,9 @@ const (
 	// longPeriod is only for a node with so many connections that it would send more than maxFrameRate frames per second.
 	maxFrameRate = 400
 	rateWindow   = 500 * time.Millisecond
+	// shortPeriod costs a cluster more CPU time, and saves an order about 0.1 s. That is not worth it if its validations
+	// take longer than maxExternalWait on average. A few that hang count only up to maxExternalSample (journal/order-calls.md).
+	maxExternalWait, maxExternalSample = 100 * time.Millisecond, 500 * time.Millisecond
 
 	replyFramesPerPeriod = 8
 	// arrivalMargin covers the sender's timer slack and a local network.
@@ -37,14 +40,23 @@ func computeDelay(period, offset time.Duration) time.Duration {
 
 // pacer selects the batch period of a Dialer. A nil pacer has none.
 type pacer struct {
-	period atomic.Int64
+	period   atomic.Int64
+	onChange func(period time.Duration)
 
-	mutex                   sync.Mutex
-	windowStart             time.Time
-	frameCount, recordCount int // since windowStart
+	mutex       sync.Mutex
+	windowStart time.Time
+	// The sums since windowStart. excessWait is that of the external waits, each less maxExternalWait.
+	frameCount, recordCount int
+	excessWait              atomic.Int64
 }
 
-func newPacer() *pacer { return &pacer{windowStart: time.Now()} }
+func newPacer(onChange func(time.Duration)) *pacer {
+	return &pacer{onChange: onChange, windowStart: time.Now()}
+}
+
+func (p *pacer) countExternalWait(duration time.Duration) {
+	p.excessWait.Add(int64(min(duration, maxExternalSample) - maxExternalWait))
+}
 
 func (p *pacer) getPeriod() time.Duration {
 	if p == nil {
@@ -62,7 +74,10 @@ func (p *pacer) countFrame(recordCount int) {
 	p.frameCount++
 	p.recordCount += recordCount
 	if elapsed := time.Since(p.windowStart); elapsed >= rateWindow {
-		p.period.Store(int64(p.selectPeriod(elapsed)))
+		if period := p.selectPeriod(elapsed); p.period.Swap(int64(period)) != int64(period) {
+			p.onChange(period)
+		}
+		p.excessWait.Store(0)
 		p.windowStart, p.frameCount, p.recordCount = time.Now(), 0, 0
 	}
 }
@@ -81,6 +96,9 @@ func (p *pacer) selectPeriod(elapsed time.Duration) time.Duration {
 		period *= 2
 	case p.recordCount > maxFrameFill*p.frameCount:
 		period /= 2
+	}
+	if p.excessWait.Load() > 0 {
+		period = max(period, mediumPeriod)
 	}
 	return min(max(period, shortPeriod), limit)
 }

@@ -47,9 +47,28 @@ func sendRecords(t *testing.T, p *pacer, linkCount, recordsPerSecond int) (frame
 	return frameTimes
 }
 
+func TestPeriodIsShortOnlyWhileExternalWaitsAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reported time.Duration
+		p := newPacer(func(period time.Duration) { reported = period })
+		for _, step := range []struct{ usualWait, rareWait, expected time.Duration }{
+			{20 * time.Millisecond, 0, shortPeriod}, {200 * time.Millisecond, 0, mediumPeriod}, {20 * time.Millisecond, time.Minute, shortPeriod},
+		} {
+			p.countExternalWait(step.rareWait)
+			for range 20 {
+				p.countExternalWait(step.usualWait)
+			}
+			time.Sleep(rateWindow)
+			if p.countFrame(10_000); p.getPeriod() != step.expected || reported != step.expected {
+				t.Errorf("%+v: the period is %v, and %v was reported", step, p.getPeriod(), reported)
+			}
+		}
+	})
+}
+
 func TestPeriodFollowsTheLoadOfEachLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newPacer()
+		p := newPacer(func(time.Duration) {})
 		for _, load := range []struct {
 			linkCount, recordsPerSecond int
 			expected                    time.Duration

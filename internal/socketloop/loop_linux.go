@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	// tickInterval trades CPU time against latency. It is the shortest batch period of package rpc, whose frames leave at its
-	// multiples on the wall clock. Ticks lie tickOffset after those, so that most requests make their call before the next frame,
-	// for which they would have waited anyway.
+	// tickInterval trades CPU time against latency. The frames of package rpc leave at the multiples of its batch period on the
+	// wall clock. Ticks lie half an interval after the multiples of theirs, so that most requests make their call before the next
+	// frame, for which they would have waited anyway.
 	tickInterval = 10 * time.Millisecond
-	tickOffset   = 5 * time.Millisecond
 	// maxBatchSize is the number of connections that one goroutine serves in a tick. Larger ticks use more cores.
 	maxBatchSize  = 64
 	maxEventCount = 1024
@@ -107,6 +106,9 @@ func GetTickInterval() time.Duration {
 // SetTickInterval replaces the interval of this process, whose default suits a frontend.
 func SetTickInterval(interval time.Duration) { processLoop.customInterval.Store(int64(interval)) }
 
+// FollowBatchPeriod gives period at least two ticks. With one, a client's next request misses the frame after its response.
+func FollowBatchPeriod(period time.Duration) { SetTickInterval(min(period/2, tickInterval)) }
+
 func (l *loop) run() {
 	for {
 		if l.serveAtOnce() != nil { // The process has no free descriptor.
@@ -139,7 +141,8 @@ func (l *loop) serveAtOnce() error {
 func (l *loop) serveInTicks() {
 	l.isTicking.Store(true)
 	for l.meter.isBusy {
-		time.Sleep(timeutil.UntilMultiple(time.Duration(time.Now().UnixNano())-tickOffset, GetTickInterval()))
+		interval := GetTickInterval()
+		time.Sleep(timeutil.UntilMultiple(time.Duration(time.Now().UnixNano())-interval/2, interval))
 		l.receiveEvents()
 	}
 	l.isTicking.Store(false)

@@ -47,5 +47,8 @@ func Adopt(original net.Conn) (net.Conn, error) { return original, nil }
 // SetTickInterval has no effect, because there is no loop.
 func SetTickInterval(time.Duration) {}
 
+// FollowBatchPeriod has no effect, because there is no loop.
+func FollowBatchPeriod(time.Duration) {}
+
 // GetTickInterval returns 0, because there is no loop.
 func GetTickInterval() time.Duration { return 0 }
