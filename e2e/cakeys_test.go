@@ -302,10 +302,9 @@ func TestReserveTakesOverFromALostCA(t *testing.T) {
 	waitForCondition(t, "frontend-1 runs", func() bool { return k.GetStatus("frontend-1").Reason == "waiting for a reader" })
 	k.runOnFrontend(1, "may lack blocked keys of CA "+oldCAID, "set-shares", newCAID+"=100")
 	k.StartNodes(readers...)
-	waitForCondition(t, "the readers run", func() bool {
-		return !slices.ContainsFunc(readers, func(name string) bool { return k.GetStatus(name).Details == nil })
+	waitForCondition(t, "set-shares succeeds, once frontend-1 has reconnected to the readers", func() bool {
+		return exec.CommandContext(ctx, k.Program, "admin", "set-shares", newCAID+"=100", "--config", k.GetNode("frontend-1").ConfigFile).Run() == nil
 	})
-	k.setNewShare(100)
 	k.StopNodes(readers...)
 	k.retireFirstCA()
 	k.StopNodes(frontends...)

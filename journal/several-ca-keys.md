@@ -45,3 +45,19 @@ They are events of a sequencer, and must revoke the certificates of every CA and
 | Frontends take the union of all lists | The outage of any CA makes the union stale and stops all orders. Nothing revokes the other CAs' certificates. |
 | Move them to the shards | A new home for data that the sequencer's admission check and its restore depend on. |
 | **Each sequencer's leader copies its keys to the others, and confirms a block only once all have it** | Chosen. Any one CA's list is then complete, so frontends need only one current list. While an active CA is down, a report of a compromised key is stored but gets a 503. |
+
+The first version left it at that. A CA whose key is lost cannot start its sequencer, so it copied nothing, and the reserve certified a key that had been reported.
+Now `set-shares` reads the keys from the other CAs' readers before a first share (`TestReserveTakesOverFromALostCA`).
+
+## What the design missed
+
+- A shard's backlog limits counted all streams together, so the full backlog of a lost CA refused the orders of the CA that had taken over. They are now per CA.
+- A serial number is unique only within a CA, so a command sent to the wrong replica would revoke another certificate. Sequencer commands require `--ca` while several CAs are active.
+- A reserve has no server, so clients must skip it in a snapshot. The trust file marks it, and must be published again at the activation.
+
+## Results
+
+`TestCAKeyChangeUnderLoad` follows the procedure with a reserve in SoftHSM and with killed leaders: no order fails, and the history check passes. No hardware token was tested, and the
+deterministic simulation runs only one CA.
+
+A signer that hangs, returns wrong signatures or crashes costs one change of leader and no order (`TestTokenOutagesUnderLoad`, `TestFailedSignerCostsOneChangeOfLeader`). That needed no change.
