@@ -44,7 +44,7 @@ func TestIncidentProcedureUnderLoad(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t)
 	cluster, checkCommand := s.Cluster, newAdminCommandChecker(t, s.Cluster)
-	load := cluster.StartLoad(t, false)
+	checkHistory := startRecordedLoad(t, cluster)
 	prompt, lagging := cluster.NewSubscriber(t), cluster.NewSubscriber(t)
 	replaced, unaffected := obtainCertificate(t, prompt, "replaced.test"), obtainCertificate(t, prompt, "unaffected.test")
 	first, second := obtainCertificate(t, lagging, "first.test"), obtainCertificate(t, lagging, "second.test")
@@ -89,8 +89,7 @@ func TestIncidentProcedureUnderLoad(t *testing.T) {
 	waitUntilRejected(t, cluster, second)
 	checkCommand(nil, "incident status --name caa", 0, " 2 revoked and replaced\n           1 revoked and not replaced")
 	checkEqual(t, "the window outside the incident", s.fetchRenewalInfo(t, unaffected), usualWindow)
-	load.WaitForProgress()
-	cluster.WaitUntilLogged(load.Stop())
+	checkHistory(nil)
 
 	t.Run("status page", func(t *testing.T) {
 		tab := openBrowserTab(t, testutil.RequireProgram(t, "chromium"), cluster.StatusPageURL)

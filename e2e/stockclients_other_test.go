@@ -115,8 +115,8 @@ func obtainWithCryptoACME(t *testing.T, cluster *testcluster.Cluster, _ acme.Cha
 	return obtain(), obtain
 }
 
-// obtainWithCertmagic uses the library that manages Caddy's certificates.
-func obtainWithCertmagic(t *testing.T, cluster *testcluster.Cluster, _ acme.ChallengeType, names []string) ([]byte, func() []byte) {
+// startCertmagic configures the library that manages Caddy's certificates.
+func startCertmagic(t *testing.T, cluster *testcluster.Cluster) (*certmagic.Config, *certmagic.Cache) {
 	var manager *certmagic.Config
 	cache := certmagic.NewCache(certmagic.CacheOptions{
 		Logger: zap.NewNop(), GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return manager, nil },
@@ -128,6 +128,11 @@ func obtainWithCertmagic(t *testing.T, cluster *testcluster.Cluster, _ acme.Chal
 		Email: "operator@example.test", Agreed: true, Logger: zap.NewNop(),
 		ListenHost: "127.0.0.1", AltHTTPPort: cluster.HTTP01Port, DisableTLSALPNChallenge: true,
 	})}
+	return manager, cache
+}
+
+func obtainWithCertmagic(t *testing.T, cluster *testcluster.Cluster, _ acme.ChallengeType, names []string) ([]byte, func() []byte) {
+	manager, _ := startCertmagic(t, cluster)
 	load := func(err error) []byte {
 		testutil.RequireNoError(t, err)
 		loaded, err := manager.CacheManagedCertificate(t.Context(), names[0])

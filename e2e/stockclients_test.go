@@ -148,7 +148,7 @@ func (legoDNSProvider) Timeout() (timeout, interval time.Duration) {
 // legoMutex is held by the one test that may use lego, whose resolver is global.
 var legoMutex sync.Mutex
 
-func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
+func registerLegoClient(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType) *lego.Client {
 	legoMutex.Lock()
 	t.Cleanup(legoMutex.Unlock)
 	// Without this, lego asks the system's resolver or a public one.
@@ -166,6 +166,11 @@ func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.C
 	}
 	user.account, err = client.Registration.Register(t.Context(), registration.RegisterOptions{TermsOfServiceAgreed: true})
 	testutil.RequireNoError(t, err)
+	return client
+}
+
+func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
+	client := registerLegoClient(t, cluster, challenge)
 	resource, err := client.Certificate.Obtain(t.Context(), certificate.ObtainRequest{Domains: names, KeyType: certcrypto.RSA2048, Bundle: true})
 	testutil.RequireNoError(t, err)
 	return resource.Certificate, func() []byte {

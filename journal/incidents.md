@@ -63,3 +63,7 @@ or method contains only one. About a fifth of all 7-day certificates are renewed
 | **Each valid, earlier certificate outside the set needs a replacement too** | Chosen. It costs a further scan of the log. A site's own previous certificate counts as well, so up to half of the members stay uncertain for up to 2.3 days, and are left to `--all`. |
 
 **Certificates in the abandoned record of a closed log were no members.** After `recover`, subscribers may have them. Selections omitted them, and `revoke --all` exited with 0 without revoking them. They are now omitted only as replacements.
+
+## The drill
+`TestStockSitesFailNoHandshakeInAnIncident` has one site each with the libraries of lego and Caddy. The test starts their periodic checks, and they decide whether to renew. At first Caddy's never renewed:
+it discards a window of 1 s as invalid, and a very short or cut period gave such windows. They now have at least 2 s.

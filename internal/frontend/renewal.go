@@ -21,6 +21,8 @@ const (
 	// from minRenewalPollSeconds, so that the clients of one storm do not keep polling together.
 	minRenewalPollSeconds = 2 * 60 * 60
 	maxRenewalPollSeconds = 3 * 60 * 60
+	// minWindowSeconds is the shortest window that Caddy's ACME library accepts.
+	minWindowSeconds = 2
 )
 
 // fetchByCertificateID returns the record of the certificate that an RFC 9773 identifier names. Its status may be stale.
@@ -78,8 +80,8 @@ func suggestRenewal(serial mtc.Serial, status *readerapi.SerialStatus) *acme.Ren
 		end = time.Unix(status.RevokedAt, 0).Add(-time.Hour)
 		start = end.Add(-time.Hour)
 	}
-	periodSeconds := max(end.Unix()-start.Unix(), 1)
-	widthSeconds := max(periodSeconds/sequencerapi.WindowsPerPeriod, 1)
+	periodSeconds := max(end.Unix()-start.Unix(), minWindowSeconds)
+	widthSeconds := max(periodSeconds/sequencerapi.WindowsPerPeriod, minWindowSeconds)
 	// Multiples of the golden ratio spread any range of consecutive serial numbers evenly.
 	offsetSeconds, _ := bits.Mul64(uint64(serial)*0x9e3779b97f4a7c15, uint64(periodSeconds-widthSeconds+1))
 	info.SuggestedWindow.Start = time.Unix(start.Unix()+int64(offsetSeconds), 0).UTC()

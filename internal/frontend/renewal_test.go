@@ -44,11 +44,11 @@ func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
 	}
 }
 
-func TestRenewalWindowIsNeverEmpty(t *testing.T) {
+func TestRenewalWindowHasAtLeastTwoSeconds(t *testing.T) {
 	for periodSeconds := range int64(40) {
 		status := readerapi.SerialStatus{RenewalWindow: &sequencerapi.RenewalWindow{WindowStart: 1000, WindowEnd: 1000 + periodSeconds}}
 		window := suggestTestRenewal(uint64(periodSeconds), time.Unix(0, 0), status).SuggestedWindow
-		if !window.Start.Before(window.End) || window.Start.Unix() < 1000 || window.End.Unix() > 1000+max(periodSeconds, 1) {
+		if window.End.Sub(window.Start) < 2*time.Second || window.Start.Unix() < 1000 || window.End.Unix() > 1000+max(periodSeconds, 2) {
 			t.Errorf("a period of %d s has the window %v", periodSeconds, window)
 		}
 	}
