@@ -61,7 +61,7 @@ func newBatcher(getPeriod func() time.Duration, framesPerPeriod time.Duration) *
 	return &batcher{getPeriod: getPeriod, framesPerPeriod: framesPerPeriod, wake: make(chan struct{}, 1), timer: timer, next: newFrame()}
 }
 
-// add queues r, whose payload must not change afterwards, and reports whether there was room for it.
+// add queues r, and reports whether there was room for it. It copies a payload below minReferencedBytes; a larger one must not change.
 func (b *batcher) add(r record) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -30,8 +30,10 @@ type Message[T any] interface {
 
 // Encode returns the encoding of message. Generated encoders fail only on dynamic types, which no
 // message has.
-func Encode(message msgp.MarshalSizer) []byte {
-	encoded, err := message.MarshalMsg(nil)
+func Encode(message msgp.MarshalSizer) []byte { return appendMessage(nil, message) }
+
+func appendMessage(dst []byte, message msgp.MarshalSizer) []byte {
+	encoded, err := message.MarshalMsg(dst)
 	if err != nil {
 		panic(fmt.Sprintf("encoding %T: %v", message, err))
 	}
@@ -47,6 +49,9 @@ func Decode[T any, P Message[T]](encoded []byte) (*T, error) {
 	return message, nil
 }
 
+// replyBuffers have a capacity below minReferencedBytes, so no frame refers to one.
+var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Method is a typed remote procedure.
 type Method[Request, Reply any] struct {
 	id            uint16
@@ -54,7 +59,7 @@ type Method[Request, Reply any] struct {
 	callers       []Role
 	encodeRequest func(*Request) []byte
 	decodeRequest func([]byte) (*Request, error)
-	encodeReply   func(*Reply) []byte
+	appendReply   func([]byte, *Reply) []byte
 	decodeReply   func([]byte) (*Reply, error)
 }
 
@@ -66,7 +71,7 @@ func NewMethod[Request, Reply any, RequestPointer Message[Request], ReplyPointer
 		id: id, name: name, callers: callers,
 		encodeRequest: func(request *Request) []byte { return Encode(RequestPointer(request)) },
 		decodeRequest: Decode[Request, RequestPointer],
-		encodeReply:   func(reply *Reply) []byte { return Encode(ReplyPointer(reply)) },
+		appendReply:   func(dst []byte, reply *Reply) []byte { return appendMessage(dst, ReplyPointer(reply)) },
 		decodeReply:   Decode[Reply, ReplyPointer],
 	}
 }
@@ -144,7 +149,12 @@ func (m *Method[Request, Reply]) HandleFrom(mux *Mux, handler func(callerName st
 				done(nil, err)
 				return
 			}
-			done(m.encodeReply(reply), nil)
+			buffer := replyBuffers.Get().(*[]byte)
+			encoded := m.appendReply((*buffer)[:0], reply)
+			if done(encoded, nil); cap(encoded) < minReferencedBytes {
+				*buffer = encoded
+			}
+			replyBuffers.Put(buffer)
 		})
 	}})
 }

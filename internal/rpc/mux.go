@@ -26,7 +26,8 @@ func ListStatusRoles() []Role { return []Role{RoleFrontend, RoleShard, RoleSeque
 type route struct {
 	name    string
 	callers []Role
-	handle  func(callerName string, request []byte, done func([]byte, error))
+	// handle passes done a reply that is valid only during that call, unless it has minReferencedBytes.
+	handle func(callerName string, request []byte, done func([]byte, error))
 }
 
 // Mux authorizes requests and routes them to the handlers of their methods.
@@ -54,6 +55,16 @@ func (m *Mux) Dispatch(caller Role, method uint16, request []byte, done func([]b
 
 // DispatchFrom is Dispatch for a caller whose name is authenticated too.
 func (m *Mux) DispatchFrom(caller Role, callerName string, method uint16, request []byte, done func([]byte, error)) {
+	m.callHandler(caller, callerName, method, request, func(reply []byte, err error) {
+		if len(reply) < minReferencedBytes {
+			reply = slices.Clone(reply)
+		}
+		done(reply, err)
+	})
+}
+
+// callHandler is DispatchFrom without the copy that route.handle requires.
+func (m *Mux) callHandler(caller Role, callerName string, method uint16, request []byte, done func([]byte, error)) {
 	m.mutex.RLock()
 	target, found := m.routes[method]
 	m.mutex.RUnlock()

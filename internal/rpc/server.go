@@ -246,7 +246,7 @@ func (s *Server) dispatch(stream *serverStream, request record) {
 		done(nil, *cause)
 		return
 	}
-	s.mux.DispatchFrom(stream.role, stream.chain[0].Subject.CommonName, request.tag, request.payload, done)
+	s.mux.callHandler(stream.role, stream.chain[0].Subject.CommonName, request.tag, request.payload, done)
 }
 
 func readPeerRole(verifiedChains [][]*x509.Certificate) (Role, error) {
