@@ -81,7 +81,7 @@ type message struct {
 
 type wireEntry struct {
 	Term uint64
-	Data []byte
+	Data []byte `msg:",zerocopy"`
 }
 
 // report is a replica's answer to one that restarted.

@@ -1005,7 +1005,7 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Entries[za0001].Data, bts, err = msgp.ReadBytesBytes(bts, z.Entries[za0001].Data)
+				z.Entries[za0001].Data, bts, err = msgp.ReadBytesZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Entries", za0001, "Data")
 					return
@@ -1489,7 +1489,7 @@ func (z *wireEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		z.Data, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Data")
 			return
