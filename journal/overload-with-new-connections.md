@@ -63,3 +63,26 @@ of 10.5 s, but on a faster machine at about the same rate.
 ## Refusals of pooled clients
 
 A refusal takes about 20 µs over HTTP/1.1: 8 to write, 5 to read, 4 for the JWS. Skipping the JWS would gain 2% of the capacity at 5 times the load, and would lose the account, by which a flood is told from the others. Not built.
+
+## Clients that reconnect
+
+With the generator's [three reconnections](generator-and-real-clients.md) back, one run on a quiet machine delivered 58% of 1,110/s, and only 29% of the other orders had a reset within 6 s. Each attempt waited for 5 s,
+so the orders in progress reached the generator's limit, and it dropped the rest. I had rejected a short queue because waiting clients cost nothing. But a queue that is always full admits no more than a short one.
+While paced handshakes are being refused, it now has the length for one second (`TestClientThatReconnectsInAnOverloadHasItsResultWithinSixSeconds`).
+
+A reset takes 15 µs in a profile, nearly all in the kernel's `accept4` and `close`. At 5 times the capacity, four attempts make 16 resets for each certificate of the capacity, or 240 µs beside its 1,750. So at most 86% can
+remain, and the gate's model delivers 78%. A socket filter can drop a SYN for less, but then the client gets a timeout instead of a reset.
+
+## The order of waiting handshakes
+
+The expected-failure tests of `frontendModel` had been deleted. They are back, with fixed hash functions, so each run gives the same figures. That made single constants comparable. Orders within 10 s, at 80% load:
+
+| Variant | After 10 s without a shard | 2.5 s of each 10 s without one | Beside a flood, after a stall of 5 s |
+|---|---|---|---|
+| The newest first from a wait of 4 s | 76.4% | 93.3% | 90.6% |
+| From 2 s | 79.3% | 95.2% | 90.7% |
+| **In order until the reset at 5 s** | 82.7% | 93.3% | 90.7% |
+| That, and no burst of 2,048 handshakes for each CPU | 82.7% | 95.1% | 96.3% |
+
+The first row was a regression from the second release's 83%, which the deleted test would have shown. The last row won in the model and lost on a cluster: at the start of `overload` and `flood` the pools grew to
+the connection limit, with thousands of resets, where the burst had stopped them at 10,000 connections without any.

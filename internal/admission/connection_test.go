@@ -3,15 +3,22 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // simulateNewConnections offers 5 times the capacity from one address. Each order has its own connection, and arrives 1 s after the
-// admission of its handshake. It returns the counts of the last 10 of 30 s.
-func simulateNewConnections() (handshakes *source, admittedOrderCount, refusedOrderCount int, result *simulation) {
+// admission of its handshake. A client makes up to attemptCount connections, and each reset takes resetCost. It returns the counts of the last 10 of 30 s.
+func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshakes *source, admittedOrderCount, refusedOrderCount int, result *simulation) {
 	const handshakeCost, orderDelay = orderCost / 3, time.Second
 	s := &simulation{gate: NewGate(testCPUCount), start: time.Unix(1e9, 0)}
 	s.now, handshakes = s.start, new(source)
 	dueOrders := map[time.Time][]*Connection{}
+	type attempt struct {
+		orderTime      time.Time
+		remainingCount int
+	}
+	var attempts []attempt
 	submit := func(work *Work, finish funcWaiter) {
 		if verdict := s.gate.Submit(work, finish, s.now); verdict != Queued {
 			finish(verdict == Admitted)
@@ -22,11 +29,20 @@ func simulateNewConnections() (handshakes *source, admittedOrderCount, refusedOr
 			*handshakes, admittedOrderCount, refusedOrderCount, s.usedTime, s.longestBacklog = source{}, 0, 0, 0, 0
 		}
 		for range 5 * ordersPerSecond * 3 / 4 / 1000 {
-			connection, startTime := new(Connection), s.now
+			attempts = append(attempts, attempt{s.now, attemptCount})
+		}
+		due := attempts
+		attempts = nil
+		for _, current := range due {
+			connection := new(Connection)
 			submit(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: handshakeCost, Connection: connection}, func(admitted bool) {
-				if handshakes.longestWait = max(handshakes.longestWait, s.now.Sub(startTime)); admitted {
+				if handshakes.longestWait = max(handshakes.longestWait, s.now.Sub(current.orderTime)); admitted {
 					s.backlog += handshakeCost
 					dueOrders[s.now.Add(orderDelay)] = append(dueOrders[s.now.Add(orderDelay)], connection)
+					return
+				}
+				if s.backlog += resetCost; current.remainingCount > 1 {
+					attempts = append(attempts, attempt{current.orderTime, current.remainingCount - 1})
 				}
 			})
 		}
@@ -47,13 +63,30 @@ func simulateNewConnections() (handshakes *source, admittedOrderCount, refusedOr
 }
 
 func TestOverloadWithNewConnectionsWastesNoHandshake(t *testing.T) {
-	handshakes, admittedCount, refusedCount, result := simulateNewConnections()
+	handshakes, admittedCount, refusedCount, result := simulateNewConnections(1, 0)
 	if capacity := 10 * ordersPerSecond * 3 / 4; refusedCount > 0 || admittedCount < capacity*85/100 {
 		t.Errorf("%d orders were admitted and %d refused after their handshake, expected 85%% of %d and none", admittedCount, refusedCount, capacity)
 	}
 	if handshakes.longestWait > 6*time.Second || result.longestBacklog > time.Second {
 		t.Errorf("a handshake waited for %v and the CPU's backlog reached %v, expected at most 6 s and 1 s", handshakes.longestWait, result.longestBacklog)
 	}
+}
+
+// The generator makes four attempts, and a reset has taken 16 µs in profiles.
+func simulateReconnectingClients() (longestWait time.Duration, deliveredFraction float64) {
+	handshakes, admittedCount, _, _ := simulateNewConnections(4, 16*time.Microsecond)
+	return handshakes.longestWait, float64(admittedCount) / float64(10*ordersPerSecond*3/4)
+}
+
+func TestClientThatReconnectsInAnOverloadHasItsResultWithinSixSeconds(t *testing.T) {
+	if longestWait, _ := simulateReconnectingClients(); longestWait > 6*time.Second {
+		t.Errorf("the attempts of an order took %v, expected at most 6 s", longestWait)
+	}
+}
+
+func TestKnownIssueResetsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
+	_, fraction := simulateReconnectingClients()
+	testutil.ExpectFailure(t, checkDeliveredFraction(fraction), undeliveredPattern, testutil.Severity{Min: 0.76, Max: 0.8})
 }
 
 func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -44,20 +45,21 @@ type frontendModel struct {
 	isRetrying      bool
 	// Calls wait for the end of an outage. During cpuShortage other work takes half of the CPU time.
 	shardOutage, sequencerOutage, cpuShortage interval
-	// measured selects the arrivals that count.
+	// measured selects the arrivals and deliveries that count.
 	measured interval
 
-	gate                *Gate
-	random              *rand.Rand
-	elapsed             time.Duration
-	timers              map[time.Duration][]func()
-	runQueue            []modelJob
-	idleConnectionCount int
-	startedCount        uint64
+	gate            *Gate
+	random          *rand.Rand
+	elapsed         time.Duration
+	timers          map[time.Duration][]func()
+	runQueue        []modelJob
+	idleConnections []*Connection
+	startedCount    uint64
 
-	// Without the flood: all orders, and those that finished within 10 s.
-	orderCount, onTimeCount int
-	longestRequest          time.Duration
+	deliveredCount int
+	// Without the flood: all orders, and those that finished within 10 s and 2 s.
+	orderCount, onTimeCount, undelayedCount int
+	longestRequest                          time.Duration
 }
 
 type modelJob struct {
@@ -68,6 +70,7 @@ type modelJob struct {
 type modelOrder struct {
 	client                   Client
 	id                       [16]byte
+	connection               *Connection
 	arrivalTime, requestTime time.Duration
 }
 
@@ -75,10 +78,16 @@ func (m *frontendModel) getOnTimeFraction() float64 {
 	return float64(m.onTimeCount) / float64(m.orderCount)
 }
 
+func (m *frontendModel) getDeliveredFraction() float64 {
+	return float64(m.deliveredCount) / float64(ordersPerSecond) / (m.measured.end - m.measured.start).Seconds()
+}
+
 // run raises the load over 5 s, and returns once every measured order has ended.
 func (m *frontendModel) run() {
 	const rampTime = 5 * time.Second
 	m.gate, m.random, m.timers = NewGate(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
+	m.gate.retries.hashKey = func(key requestKey) uint64 { return hashWithoutSeed(key.client.Account, key.payload) }
+	m.gate.priorities.hashStep = func(step Step) uint64 { return hashWithoutSeed(uint64(step.Number), step.Order[:]) }
 	accounts := rand.NewZipf(m.random, 1.01, 1, 999)
 	m.scheduleTick()
 	for dueCount := 0.0; m.elapsed < m.measured.end+modelOrderTimeout; m.elapsed += time.Millisecond {
@@ -96,6 +105,11 @@ func (m *frontendModel) run() {
 		delete(m.timers, m.elapsed)
 		m.runCPUs()
 	}
+}
+
+func hashWithoutSeed(number uint64, data []byte) uint64 {
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 24), number), data...))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 func (m *frontendModel) runCPUs() {
@@ -147,11 +161,12 @@ func (m *frontendModel) startOrder(account uint64) {
 	if m.isMeasured(order) {
 		m.orderCount++
 	}
-	if m.idleConnectionCount == 0 {
+	if len(m.idleConnections) == 0 {
 		m.openConnection(order)
 		return
 	}
-	m.idleConnectionCount--
+	last := len(m.idleConnections) - 1
+	order.connection, m.idleConnections = m.idleConnections[last], m.idleConnections[:last]
 	m.sendRequest(order, 0)
 }
 
@@ -160,9 +175,9 @@ func (m *frontendModel) isMeasured(order *modelOrder) bool {
 }
 
 func (m *frontendModel) openConnection(order *modelOrder) {
-	order.requestTime = m.elapsed
+	order.connection, order.requestTime = new(Connection), m.elapsed
 	m.addJob(modelRefusalCost, func() {
-		m.submitWork(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: modelHandshakeEstimate}, func(admitted bool) {
+		m.submitWork(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: modelHandshakeEstimate, Connection: order.connection}, func(admitted bool) {
 			switch waitTime := m.elapsed - order.requestTime; {
 			case m.elapsed-order.arrivalTime > modelOrderTimeout:
 			case admitted && waitTime < modelRequestTimeout:
@@ -177,7 +192,7 @@ func (m *frontendModel) openConnection(order *modelOrder) {
 
 // sendRequest performs the request of order at index, and then the later ones.
 func (m *frontendModel) sendRequest(order *modelOrder, index int) {
-	work := &Work{Client: order.client, Cost: orderCost, IsOrder: true}
+	work := &Work{Client: order.client, Cost: orderCost, IsOrder: true, Connection: order.connection}
 	if m.isRetrying {
 		work.Path, work.Payload = "/new-order", order.id[:]
 	}
@@ -219,7 +234,7 @@ func (m *frontendModel) handleRefusal(order *modelOrder, index int, work *Work) 
 	if m.isRetrying && order.requestTime-order.arrivalTime < modelOrderTimeout {
 		m.addTimer(order.requestTime, func() { m.sendRequest(order, index) })
 	} else {
-		m.idleConnectionCount++
+		m.idleConnections = append(m.idleConnections, order.connection)
 	}
 }
 
@@ -236,9 +251,15 @@ func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 	default:
 		m.gate.ReportCompletion(order.client, orderCost)
 		m.gate.ReportCertification(orderCost)
-		m.idleConnectionCount++
+		m.idleConnections = append(m.idleConnections, order.connection)
+		if m.measured.contains(m.elapsed) {
+			m.deliveredCount++
+		}
 		if m.isMeasured(order) && latency <= 10*time.Second {
 			m.onTimeCount++
+		}
+		if m.isMeasured(order) && latency < 2*time.Second {
+			m.undelayedCount++
 		}
 	}
 }

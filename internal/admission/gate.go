@@ -33,8 +33,6 @@ func (k Kind) usesBackend() bool { return k == Request || k == retry }
 const (
 	// The longest waits for admission. After maxHandshakeWait a connection's first request could not be answered within 6 s.
 	maxWait, maxRetryWait, maxHandshakeWait = 2 * time.Second, 3 * time.Second, 5 * time.Second
-	// From lateHandshakeWait the oldest handshakes will not all be served, so the newest go first.
-	lateHandshakeWait = 4 * time.Second
 	// A waiting request occupies an HTTP/1.1 connection, so its client opens another one, whose
 	// handshake costs as much as an order. The queue therefore holds under a second of work.
 	queueLengthPerCPU, maxQueueLength = 512, 4096
@@ -141,12 +139,13 @@ func NewGate(cpuCount int) *Gate {
 	maxSize := maxBudgetPerCPU * time.Duration(cpuCount)
 	g.cpu.budget = budget{size: initialBudget, balance: initialBudget, maxSize: maxSize}
 	g.backend.budget = budget{size: maxSize, balance: maxSize, maxSize: maxSize}
-	g.priorities.seed, g.retries.seed = maphash.MakeSeed(), maphash.MakeSeed()
+	g.priorities.seed, g.retries.hashKey = maphash.MakeSeed(), newKeyHasher()
+	g.priorities.hashStep = func(step Step) uint64 { return maphash.Comparable(g.priorities.seed, step) }
 	for kind := range g.queues {
 		g.queues[kind] = NewQueue()
 		g.queues[kind].staleAge = 2 * maxBurstWait // No work waits for that long.
 	}
-	g.queues[Handshake].staleAge, g.handshakeCapacity = lateHandshakeWait, maxConnectionQueueLength
+	g.handshakeCapacity = maxConnectionQueueLength
 	return g
 }
 
@@ -277,7 +276,7 @@ func (g *Gate) getCapacity(work *Work, now time.Time) int64 {
 	case Priority:
 		return 8 * g.queueLength // A step costs about an eighth of an order.
 	case Handshake:
-		return g.handshakeCapacity
+		return g.getHandshakeCapacity(now)
 	default: // in units of cost; a connection has at most one item that blocks it
 		return maxConnectionQueueLength * int64(maxInputDebt)
 	}
@@ -297,6 +296,7 @@ func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	g.ceiling.renew(now)
 	g.pacer.renew(g.getPacedWait(now), g.cpu.meanDelay, now)
 	g.queues[Handshake].RefuseBefore(now.Add(-maxHandshakeWait))
+	g.pacer.recordRefusals(g.queues[Handshake].refusedCount, now)
 	minCount := g.admittedCounts[Handshake] + uint64(min(tickInterval+delay, time.Second).Seconds()*minPooledRatePerCPU*float64(g.cpuCount))
 	for g.admitNext(now) {
 	}

@@ -14,6 +14,9 @@ const (
 	otherBacklogWait             = 500 * time.Millisecond
 	// minPacedRate is in handshakes a second.
 	minPacedRate = 100
+	// While paced handshakes are being refused, their queue has the length for sheddingWait. A longer one admits no more of them, and
+	// makes a client that reconnects wait for maxHandshakeWait at each attempt.
+	sheddingWait = time.Second
 )
 
 // handshakePacer admits a lasting backlog of handshakes at a rate that changes slowly. The work of a connection comes several
@@ -23,6 +26,9 @@ type handshakePacer struct {
 	lastTick      time.Time
 	admittedCount float64 // since lastTick
 	rate, balance float64
+	// refusedCount is that of the queue of handshakes at the last tick, and lastRefusalTime when it last grew.
+	refusedCount    uint64
+	lastRefusalTime time.Time
 }
 
 func (p *handshakePacer) hasBalance() bool { return !p.isActive || p.balance > 0 }
@@ -44,6 +50,21 @@ func (g *Gate) getPacedWait(now time.Time) time.Duration {
 		return 0
 	}
 	return g.queues[Handshake].getLongestWait(now)
+}
+
+// getHandshakeCapacity is lower in a lasting overload, unless the networks that complete no order are part of it.
+func (g *Gate) getHandshakeCapacity(now time.Time) int64 {
+	p := &g.pacer
+	if !p.isActive || now.Sub(p.lastRefusalTime) >= sheddingWait || g.queues[Handshake].getNetworkSize(Client{Network: commonNetwork}) > 0 {
+		return g.handshakeCapacity
+	}
+	return min(g.handshakeCapacity, int64(max(p.rate, minPacedRate)*sheddingWait.Seconds()))
+}
+
+func (p *handshakePacer) recordRefusals(refusedCount uint64, now time.Time) {
+	if refusedCount > p.refusedCount {
+		p.refusedCount, p.lastRefusalTime = refusedCount, now
+	}
 }
 
 // renew starts a tick. longestWait is from Gate.getPacedWait.

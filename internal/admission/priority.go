@@ -24,6 +24,8 @@ type Step struct {
 // priorityTable bounds the work that goes ahead.
 type priorityTable struct {
 	seed maphash.Seed
+	// hashStep uses seed, except in tests that must be reproducible.
+	hashStep func(Step) uint64
 	// credits is direct-mapped by the hash of a Step. A displaced entry is restored like that of another frontend.
 	credits [creditTableSize]credit
 	// repaidAt is when the allowance is whole again, as an offset from epoch, by the hash of a network.
@@ -37,7 +39,7 @@ type credit struct {
 }
 
 func (t *priorityTable) findCredit(step Step) (entry *credit, unused credit, found bool) {
-	hash := maphash.Comparable(t.seed, step)
+	hash := t.hashStep(step)
 	entry, unused = &t.credits[hash%creditTableSize], credit{[3]byte{byte(hash >> 56), byte(hash >> 48), byte(hash >> 40)}, 1}
 	return entry, unused, entry.tag == unused.tag && entry.usedCount > 0
 }

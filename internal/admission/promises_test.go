@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,13 @@ import (
 )
 
 const modelFaultStart = 20 * time.Second
+
+// The errors of checkOnTimeFraction, checkRequestTime and checkDeliveredFraction.
+const (
+	latePattern        = `([\d.]+) of the orders finished within 10 s, expected 0\.99`
+	unansweredPattern  = `a request was unanswered for ([\d.]+)s, expected at most 6 s`
+	undeliveredPattern = `([\d.]+) of the capacity was delivered, expected 0\.85`
+)
 
 var measuredMinute = interval{start: 15 * time.Second, end: 75 * time.Second}
 
@@ -25,18 +33,25 @@ func newPeakLoadModel() *frontendModel {
 }
 
 // runRepeatedFailovers leaves 75% of the capacity for a load of 80%.
-func runRepeatedFailovers() *frontendModel {
+var runRepeatedFailovers = sync.OnceValue(func() *frontendModel {
 	model := newPeakLoadModel()
 	model.measured.end += time.Minute
 	model.shardOutage = newFault(2500 * time.Millisecond)
 	model.shardOutage.period = 10 * time.Second
 	model.run()
 	return model
-}
+})
 
 func (m *frontendModel) checkOnTimeFraction(expected float64) error {
 	if fraction := m.getOnTimeFraction(); !(fraction >= expected) {
 		return fmt.Errorf("%.4f of the orders finished within 10 s, expected %v", fraction, expected)
+	}
+	return nil
+}
+
+func checkDeliveredFraction(fraction float64) error {
+	if !(fraction >= 0.85) {
+		return fmt.Errorf("%.3f of the capacity was delivered, expected 0.85", fraction)
 	}
 	return nil
 }
@@ -74,6 +89,57 @@ func TestNewConnectionsOfABacklogAreAnsweredWithinSixSeconds(t *testing.T) {
 	model.cpuShortage = newFault(7 * time.Second)
 	model.run()
 	testutil.RequireNoError(t, model.checkRequestTime())
+}
+
+func TestKnownIssueRepeatedFailoversAtPeakLoadMakeOrdersLate(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, runRepeatedFailovers().checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.87, Max: 0.94})
+}
+
+func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.shardOutage = newFault(10 * time.Second)
+	model.measured.start = model.shardOutage.end
+	model.run()
+	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.8, Max: 0.86})
+}
+
+func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.load, model.cpuShortage = 1, newFault(20*time.Second) // The handshakes of all arrivals would take 120% of the CPU.
+	model.run()
+	testutil.ExpectFailure(t, model.checkRequestTime(), unansweredPattern, testutil.Severity{Min: 6.5, Max: 7})
+	testutil.ExpectFailure(t, runRepeatedFailovers().checkRequestTime(), unansweredPattern, testutil.Severity{Min: 6.5, Max: 7})
+}
+
+func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
+	t.Parallel()
+	model := &frontendModel{load: 5, measured: newFault(10 * time.Second)}
+	model.run()
+	testutil.ExpectFailure(t, checkDeliveredFraction(model.getDeliveredFraction()), undeliveredPattern, testutil.Severity{Min: 0.8, Max: 0.84})
+}
+
+func TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall(t *testing.T) {
+	t.Parallel()
+	model := newFloodModel()
+	model.shardOutage = newFault(5 * time.Second)
+	model.run()
+	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.88, Max: 0.95})
+}
+
+// This is how the scenario slow-mirror misses its p99. The model needs no mirror for it.
+func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.cpuShortage = newFault(4 * time.Second)
+	model.run()
+	var violation error
+	if 100*model.undelayedCount < 99*model.orderCount {
+		violation = fmt.Errorf("%d of %d orders finished within 2 s, expected 99%%", model.undelayedCount, model.orderCount)
+	}
+	testutil.ExpectFailure(t, violation, `(\d+) of 96000 orders finished within 2 s, expected 99%`, testutil.Severity{Min: 78_000, Max: 86_000})
 }
 
 // checkOrdersBesideGreedyNetworks offers 60% of the capacity to a machine that has become 1.5 times slower. As in the scenario

@@ -21,7 +21,8 @@ const (
 // retryTable recognizes a request that has met an exhausted budget before. It is direct-mapped by the hash of
 // a requestKey. A displaced request counts as new.
 type retryTable struct {
-	seed    maphash.Seed
+	// hashKey has a random seed, except in tests that must be reproducible.
+	hashKey func(requestKey) uint64
 	entries [retryTableSize]firstAttempt
 	// admittedCost is the sum over all requests and retries. repaidAt is its value at which a client's share is whole
 	// again, by the hash of that client.
@@ -32,14 +33,26 @@ type retryTable struct {
 type firstAttempt struct{ tag, unixSeconds uint32 }
 
 type requestKey struct {
-	client      Client
-	path        string
-	payloadHash uint64
+	client  Client
+	path    string
+	payload []byte
+}
+
+func newKeyHasher() func(requestKey) uint64 {
+	type digest struct {
+		client      Client
+		path        string
+		payloadHash uint64
+	}
+	seed := maphash.MakeSeed()
+	return func(key requestKey) uint64 {
+		return maphash.Comparable(seed, digest{key.client, key.path, maphash.Bytes(seed, key.payload)})
+	}
 }
 
 // recordAttempt reports whether the same request was recorded before, and the time since then.
 func (t *retryTable) recordAttempt(work *Work, now time.Time) (isRetry bool, age time.Duration) {
-	hash := maphash.Comparable(t.seed, requestKey{work.Client, work.Path, maphash.Bytes(t.seed, work.Payload)})
+	hash := t.hashKey(requestKey{work.Client, work.Path, work.Payload})
 	entry, attempt := &t.entries[hash%retryTableSize], firstAttempt{uint32(hash >> 32), uint32(now.Unix())}
 	work.attempt, age = entry, time.Duration(attempt.unixSeconds-entry.unixSeconds)*time.Second
 	if entry.tag != attempt.tag || age > maxAttemptAge {
@@ -84,7 +97,7 @@ func (g *Gate) promoteRetry(work *Work, now time.Time) bool {
 
 // spendShare reports false if the retries of holder have exceeded their part of the admitted requests by burst.
 func (t *retryTable) spendShare(holder Client, cost, burst time.Duration) bool {
-	repaidAt := &t.repaidAt[maphash.Comparable(t.seed, holder)%counterCount]
+	repaidAt := &t.repaidAt[t.hashKey(requestKey{client: holder})%counterCount]
 	if *repaidAt-t.admittedCost >= burst*retryShareDivisor {
 		return false
 	}
