@@ -11,7 +11,8 @@ The probes of the two original failures were not logged. In production the same 
 | An answer for the root zone also shows that the resolver is not isolated | `TestBrokenSiteFailsOnAnIsolatedNetwork` fails: behind a resolver that filters the random names, no broken site would ever become `invalid`. |
 | **One more random name at the start, which is retransmitted for a minute** | Chosen. It reaches the resolver before the load does, and a late answer counts. |
 
-A shared resolver that is overloaded before a frontend starts, and answers none of its random names, still looks like one that filters them.
+A shared resolver that is overloaded before a frontend starts, and answers none of its random names, still looked like one that filters them. A public CA has no isolated
+network, so there only a refusal now exempts a resolver (`TestPublicCANeverTakesItsResolverForIsolated`). At a private CA the two cases give the same packets for as long as no random name is answered.
 
 ## The second cause: probes sample the wrong moments
 

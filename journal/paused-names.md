@@ -20,6 +20,7 @@ None of the losing options was built.
 | **A record on the account's shard, and 4 bytes of its hash in the account** | Chosen. Frontends read the account anyway. The price is a bound of 10,000 names, or 40 KB; further names are not paused. |
 
 An account without failing names pays one byte in its record and a comparison of a length. For the others, each name costs two SHA-256 and two binary searches.
+`BenchmarkSelectStreaks` takes 3.3 to 3.7 ns for one such check without failing names, and 385 to 414 ns with 10,000 (three runs on a busy machine).
 `TestSuccessOnAnyShardEndsAStreakAndOtherNamesCostNoCall` counts the calls. The hashes only say when to ask, so a resumption needs no wait for leases.
 
 ## What counts

@@ -59,3 +59,19 @@ In the profile of the second row, about 85 µs is the kernel's: `connect` 35, `s
 It builds a response in 111 ns without allocating. With 4 sockets and `recvmmsg`/`sendmmsg` it answered 318,000 and
 246,000 queries/s in two runs on the busy machine, at 7.8 µs of CPU each, nearly all of it in the kernel. So a storm's
 250,000 queries/s take about 2 cores.
+
+## In the renewal storm
+
+Two profiles of frontends after the socket loop, with all samples below package `validation`. Each is one run on a machine with IFMA, without perspectives.
+
+| µs per renewal | 2,550/s on separate machines (one of two frontends) | 440/s on 3 shared cores |
+|---|---|---|
+| All validation and CAA checks | 249 | 270 |
+| Of that, system calls | 131 | 135 |
+| Opening and closing connections | 106 | 85 |
+| DNS batches: sending, receiving and parsing | 55 | 56 |
+| Waiting for lookups (`select` and timers) | 15 | 16 |
+| `http.ReadResponse`, without its reads | 14 | 14 |
+
+The system calls are those of a new connection for each name, and of the DNS batches. The rest is flat: no function that could go has 20 µs, which is about 1% of a frontend. So nothing was changed.
+A second HTTP parser for the usual response would save under 14 µs, in the code that decides who controls a name.

@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/netip"
 	"regexp"
@@ -138,4 +140,19 @@ func FuzzParseResumeLink(f *testing.F) {
 			}
 		}
 	})
+}
+
+// BenchmarkSelectStreaks measures what a healthy name pays at newOrder, and again at its validation.
+func BenchmarkSelectStreaks(b *testing.B) {
+	for _, count := range []uint32{0, shardapi.MaxStreakCount} {
+		owner, identifiers := &account{Account: new(shardapi.Account)}, newOrderRequest("www.healthy.test").Identifiers
+		for index := range count {
+			owner.FailureHashes = binary.BigEndian.AppendUint32(owner.FailureHashes, index*(math.MaxUint32/count))
+		}
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				selectStreaks(owner, identifiers...)
+			}
+		})
+	}
 }

@@ -189,6 +189,13 @@ func TestSilentDomainBehindUnboundIsTheSubscribersFailure(t *testing.T) {
 	checkProblem(t, problem, acme.DNS, "name servers")
 }
 
+// Unbound responds to the controls while the domain's queries are in progress.
+func TestSilentDomainBehindUnboundFailsAfterItsRetries(t *testing.T) {
+	t.Parallel()
+	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, RetryPeriod: DefaultRetryPeriod}).checkCAA("silent.test")
+	checkProblem(t, problem, acme.DNS, "")
+}
+
 func TestOnlyAnUnboundThatValidatesTheRootIsUsable(t *testing.T) {
 	key, zoneText := testutil.SignZone(".")
 	for _, anchor := range []string{"", fmt.Sprintf("trust-anchor: %q", key)} {

@@ -342,6 +342,22 @@ func TestBrokenSiteFailsOnAnIsolatedNetwork(t *testing.T) {
 	}
 }
 
+// The resolver answers for the root and the top-level domain from its cache, and was overloaded before the validator started.
+func TestPublicCANeverTakesItsResolverForIsolated(t *testing.T) {
+	overload := fault{responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return isProbe(q) || isSiteQuestion(q) }}
+	filter := fault{responseCode: dns.RcodeRefused, matchesQuestion: isProbe}
+	for expected, faults := range map[acme.ProblemType][]fault{
+		acme.ServerInternal: overload.during(-forever, forever),
+		acme.DNS:            append(filter.during(-forever, forever), overload.during(-forever, forever)...), // A refusal is no overload.
+	} {
+		simulate(t, func(t *testing.T) {
+			n := &simulatedNetwork{faults: faults}
+			problem, _ := n.start(t, Config{RequireDNSSEC: true}).runCheck(n, MethodCAA, "a.test")
+			checkProblem(t, problem, expected, "")
+		})
+	}
+}
+
 // Unbound answers SERVFAIL for a minute for a zone whose keys it could not fetch.
 func TestServerFailureIsLocalWhileAFailedKeyMayBeCached(t *testing.T) {
 	for _, duration := range []time.Duration{time.Second, 3 * time.Second} {

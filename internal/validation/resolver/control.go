@@ -50,7 +50,7 @@ func (c *control) handleResponse(response []byte, id uint16) {
 }
 
 // HasDroppedQuery reports whether a resolver has dropped a control of lookup, and every other one has too or is in an outage.
-// The lookup's failure or delay then says nothing about its domain. A resolver that has never recursed may filter controls.
+// The lookup's failure or delay then says nothing about its domain.
 func (c *Client) HasDroppedQuery(lookup *Lookup) (isDropped bool) {
 	lookup.controlMutex.Lock()
 	controls := lookup.controls
@@ -61,7 +61,7 @@ func (c *Client) HasDroppedQuery(lookup *Lookup) (isDropped bool) {
 	for _, server := range *c.servers.Load() {
 		h := c.monitors[server].getHealth()
 		isLost := func(c *control) bool { return c.server == server && c.isOverdue.Load() && !c.hasResponse.Load() }
-		if h.hasRecursed && slices.ContainsFunc(controls, isLost) {
+		if h.mustRecurse() && slices.ContainsFunc(controls, isLost) {
 			isDropped = true
 		} else if !h.hasOutageSince(lookup.controlStart) {
 			return false

@@ -23,6 +23,11 @@ func newRootQuestion() Question { return Question{Type: dnsmessage.TypeSOA} }
 // zone is signed, so a resolver gets lookups only while it answers for that zone with the AD bit. With
 // allowIsolated, so does one that responds but cannot answer for the root, unless its last answer lacked the bit.
 func (c *Client) RequireDNSSEC(allowIsolated bool, logger *slog.Logger) {
+	for _, m := range c.monitors {
+		m.mutex.Lock()
+		m.isPublic = !allowIsolated
+		m.mutex.Unlock()
+	}
 	configured := *c.servers.Load()
 	c.checkDNSSEC(configured, allowIsolated, logger)
 	go func() {

@@ -39,7 +39,7 @@ const (
 //
 // A resolver without an uplink still answers from its cache, so a probe asks for a name below a random top-level
 // domain. That needs a recursion which no subscriber can influence. If it fails, a confirmation asks for
-// confirmationNameCount such names. A resolver that has never recursed may be on an isolated network, and only needs to respond.
+// confirmationNameCount such names. A resolver that may be on an isolated network only needs to respond; see mustRecurse.
 type monitor struct {
 	client   *Client
 	server   string
@@ -54,6 +54,8 @@ type health struct {
 	state State
 	// hasRootAnswer is set once the resolver has answered for the root zone, and hasRecursed once it has for a random name.
 	hasRootAnswer, hasRecursed bool
+	// isPublic is set by RequireDNSSEC without allowIsolated, and refusesProbes if the latest probe had a random name refused.
+	isPublic, refusesProbes bool
 	// omitsADBit is set if the latest answer for the root zone was not authenticated.
 	omitsADBit bool
 	// isInOutage means that the resolver did not respond to the latest probe, or failed most names of its confirmation, as it
@@ -122,8 +124,8 @@ func (m *monitor) updateHealth() {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state = m.classify(result)
-	m.isInOutage = m.state == Unresponsive || isConfirmation && m.hasRecursed && 2*result.answerCount < confirmationNameCount
+	m.state, m.refusesProbes = m.classify(result), result.isRefused
+	m.isInOutage = m.state == Unresponsive || isConfirmation && m.mustRecurse() && 2*result.answerCount < confirmationNameCount
 	if m.isInOutage {
 		m.lastOutage = time.Now()
 	}
@@ -133,11 +135,14 @@ func (m *monitor) updateHealth() {
 		}
 		m.recoveryEnd = now.Add(min(now.Sub(m.backlogStart), maxRecoveryDuration))
 	}
-	if m.state == NoRecursion && m.hasRecursed {
+	if m.state == NoRecursion && m.mustRecurse() {
 		m.lastUplinkLoss = time.Now()
 	}
 	m.hasRecursed = m.hasRecursed || result.answerCount > 0
 }
+
+// mustRecurse reports whether a random name without an answer is a fault. Otherwise the resolver may be isolated, or filter such names.
+func (h health) mustRecurse() bool { return h.hasRecursed || h.isPublic && !h.refusesProbes }
 
 func (h health) hasOutageSince(since time.Time) bool {
 	return h.isInOutage || h.lastOutage.After(since)

@@ -35,10 +35,10 @@ func (c *Client) ListServers() map[State][]string {
 	return servers
 }
 
-// HasLostUplink reports whether some resolvers have reached the root name servers, and each of them has had an outage after since.
+// HasLostUplink reports whether some resolvers must reach the root name servers, and each of them has had an outage after since.
 func (c *Client) HasLostUplink(since time.Time) (isLost bool) {
 	for _, m := range c.monitors {
-		if h := m.getHealth(); h.hasRecursed {
+		if h := m.getHealth(); h.mustRecurse() {
 			if !h.hasOutageSince(since) {
 				return false
 			}
