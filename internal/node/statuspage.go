@@ -13,6 +13,7 @@ func (n *node) registerStatusPage() {
 	if !slices.Contains(rpc.ListStatusRoles(), rpc.Role(n.config.Role)) {
 		return
 	}
+	n.getSequencerCallers() // A reload updates them only once they exist.
 	listRole := func(role config.Role) []config.Member { return n.currentConfig.Load().Cluster.ListRole(role) }
 	statuspage.Register(n.statusMux, statuspage.Config{
 		NodeName: n.config.Name, Loop: n.loop,
