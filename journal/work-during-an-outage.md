@@ -83,3 +83,8 @@ A long queue at all times was worse. In the model of the gate's tests, 53% of th
 ## What remains
 
 No work is possible while no shard or no frontend responds, so such an outage still takes four times its length to drain at 80%. Only spare capacity changes that.
+
+## A failover at the end of a hold
+
+Each of three runs of `scripts/faults/storm.txt` had two refusals, and the first was a challenge's 503 after 5.6 s. A slow check is held for 4.5 s, and the write that then confirms its start had one second, less than a failover.
+That start had been stored after 0.5 s already, so the request now responds with that state (`TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheHold`). Only the request that began the check does, because for a later one that state could be outdated.

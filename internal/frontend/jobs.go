@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/internal/workerpool"
@@ -44,6 +45,8 @@ type job[Reply any] struct {
 	markStarted func(timeout time.Duration) (*Reply, error)
 	// lastFailure is where check reports a failed attempt that it repeats. It may be nil.
 	lastFailure *atomic.Pointer[acme.Problem]
+	// startedReply receives the reply of watchCheck's markStarted. It is set by start.
+	startedReply *atomic.Pointer[Reply]
 }
 
 // jobKey names the authorization at index, or the finalization with the key that has keyHash.
@@ -141,6 +144,7 @@ func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)
 	}
 	owner := e.account
 	client := e.work.Client
+	j.startedReply = new(atomic.Pointer[Reply]) // It stays nil if the job is that of an earlier request.
 	running := f.jobs.join(j.key, j.lastFailure, slots, client, func(slot admission.Slot) (any, error) { return j.run(f, slot, owner, client) })
 	if running == nil {
 		return func() (*Reply, error) { return j.deferToPoll(e) }
@@ -161,7 +165,12 @@ func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)
 			if j.isResumed {
 				return nil, errJobRunning
 			}
-			return j.markStarted(e.getTimeout())
+			reply, err := j.markStarted(e.getTimeout())
+			// The time that is left may not cover a failover, and several stock clients give up at a 503.
+			if started := j.startedReply.Load(); started != nil && errors.Is(err, rpc.ErrUnavailable) {
+				return started, nil
+			}
+			return reply, err
 		}
 	}
 }
@@ -232,6 +241,10 @@ func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, f
 			}
 		})
 		// If this write fails, the waiting request repeats it before it answers "processing".
-		workerpool.LogPanic(f.config.Logger, func() { _, _ = j.markStarted(holdTimeout) })
+		workerpool.LogPanic(f.config.Logger, func() {
+			if reply, err := j.markStarted(holdTimeout); err == nil {
+				j.startedReply.Store(reply)
+			}
+		})
 	}).Stop
 }

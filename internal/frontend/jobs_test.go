@@ -16,6 +16,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
@@ -70,4 +71,22 @@ func TestHangingSitesDelayOnlyTheirOwnOrders(t *testing.T) {
 	other.address = netip.MustParseAddr("192.0.2.1")
 	check("an order from another address", other.post(t, pathNewOrder, newOrder), http.StatusCreated, `"pending"`)
 	check("a challenge from another address", other.post(t, pathChallenge+newOrderPath()+"/0/dns-01", "{}"), http.StatusOK, `"valid"`)
+}
+
+func TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheHold(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	validator := hangingValidator{started: make(chan struct{}, 1), release: make(chan struct{})}
+	defer close(validator.release)
+	node.config.Validator = validator
+	owner := node.registerAccount(generateKey())
+	url := node.findChallenge(owner, node.createOrder(owner, newOrderRequest("a.test")).Authorizations[0], acme.ChallengeHTTP01).URL
+	node.shards[0].interceptOnce(shardapi.RecordValidation.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		node.shards[0].interceptOnce(shardapi.RecordValidation.ID(), func(func() ([]byte, error)) ([]byte, error) { return nil, rpc.ErrUnavailable })
+		return forward()
+	})
+	var challenge acme.Challenge
+	testutil.RequireNoError(t, node.post(owner, url, struct{}{}, &challenge))
+	if challenge.Status != acme.StatusProcessing {
+		t.Errorf("the challenge is %s, expected processing", challenge.Status)
+	}
 }
