@@ -72,9 +72,11 @@ func (c *check) checkCAAName(name CAAName, deadline time.Time) *acme.Problem {
 	if len(answer.CAA) == 0 {
 		return nil
 	}
+	if !slices.ContainsFunc(c.evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
+		c.evidence.RecordSets = append(c.evidence.RecordSets, describeCAASet(owner, answer))
+	}
 	issuance := caaIssuance{identities: c.config.CAAIdentities, accountURL: c.caa.AccountURL, method: name.Type, wildcard: wildcard}
 	if err := issuance.checkRecords(answer.CAA); err != nil {
-		// The Baseline Requirements, Section 4.2.2.1 demand a record of each prevented issuance.
 		c.config.Logger.Info("CAA prevented an issuance", "name", name.Identifier.Value, "account", c.caa.AccountURL, "records", describeCAASet(owner, answer))
 		problem := acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
 		problem.AllowsOtherMethod = slices.ContainsFunc(ChallengeTypes(name.Identifier), func(method acme.ChallengeType) bool {
@@ -82,9 +84,6 @@ func (c *check) checkCAAName(name CAAName, deadline time.Time) *acme.Problem {
 			return issuance.checkRecords(answer.CAA) == nil
 		})
 		return problem
-	}
-	if !slices.ContainsFunc(c.evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
-		c.evidence.RecordSets = append(c.evidence.RecordSets, describeCAASet(owner, answer))
 	}
 	return nil
 }

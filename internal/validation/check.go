@@ -60,6 +60,7 @@ func (v *Validator) newCheck(ctx context.Context, method string, retryPeriod tim
 }
 
 // run performs the check in one of slots, and returns its evidence. A check that its context interrupted is a local failure.
+// A local failure has evidence only if remote perspectives were asked.
 func (c *check) run(slots *semaphore.Weighted) (_ []byte, problem *acme.Problem) {
 	defer func() { c.metrics.countCheck(c.evidence.Method, problem) }()
 	if !slots.TryAcquire(1) {
@@ -73,14 +74,13 @@ func (c *check) run(slots *semaphore.Weighted) (_ []byte, problem *acme.Problem)
 	if problem == nil {
 		problem = c.requireQuorum()
 	}
-	switch {
-	case problem == nil:
-		return c.evidence.encode(), nil
-	case c.ctx.Err() != nil:
-		return nil, newLocalFailure("the check was interrupted: %v", c.ctx.Err())
-	default:
+	if problem != nil && c.ctx.Err() != nil {
+		problem = newLocalFailure("the check was interrupted: %v", c.ctx.Err())
+	}
+	if IsLocalFailure(problem) && c.evidence.PerspectiveCount == 0 {
 		return nil, problem
 	}
+	return c.evidence.encode(), problem
 }
 
 // runAttempt needs a confirmed clock before and after the attempt, because a resolver on the same machine verifies
@@ -123,10 +123,8 @@ func (c *check) requireQuorum() *acme.Problem {
 		return nil
 	}
 	retryPeriod := max(time.Until(c.deadline), min(minStepTimeout, c.config.RetryPeriod))
-	corroborating, problem := c.corroborate(c.ctx, perspectives, time.Now().Add(retryPeriod))
-	if problem == nil {
-		c.evidence.recordQuorum(corroborating, len(perspectives))
-	}
+	results, problem := c.corroborate(c.ctx, perspectives, time.Now().Add(retryPeriod))
+	c.evidence.recordQuorum(perspectives, results)
 	return problem
 }
 

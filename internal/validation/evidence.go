@@ -20,11 +20,32 @@ func newEvidence(method string) Evidence {
 	return Evidence{Version: evidenceVersion, Time: time.Now().Unix(), Method: method}
 }
 
-func (e *Evidence) recordQuorum(corroborating *quorum, perspectiveCount int) {
-	e.PerspectiveCount = perspectiveCount
-	e.PersistUntil = selectEarlierEnd(e.PersistUntil, corroborating.persistUntil)
-	for _, perspective := range corroborating.members {
-		e.Perspectives = append(e.Perspectives, perspective.Name)
+// The values of Dissent.Result.
+const (
+	ResultRejected    = "rejected"
+	ResultUnavailable = "unavailable"
+	// ResultNotAwaited means that the outcome of the check was certain before the perspective responded.
+	ResultNotAwaited = "not awaited"
+)
+
+// recordQuorum takes the last result of each perspective, which is zero if it has not responded.
+func (e *Evidence) recordQuorum(perspectives []Perspective, results []perspectiveResult) {
+	e.PerspectiveCount = len(perspectives)
+	for index, result := range results {
+		dissent := Dissent{Name: perspectives[index].Name, Result: ResultUnavailable}
+		switch {
+		case result.err != nil:
+			dissent.Detail = truncateText(result.err.Error())
+		case result.verdict == nil:
+			dissent.Result = ResultNotAwaited
+		case result.verdict.Corroborated:
+			e.Perspectives = append(e.Perspectives, dissent.Name)
+			e.PersistUntil = selectEarlierEnd(e.PersistUntil, result.verdict.PersistUntil)
+			continue
+		case result.verdict.Problem != nil:
+			dissent.Result, dissent.Detail = ResultRejected, truncateText(result.verdict.Problem.Detail)
+		}
+		e.Dissents = append(e.Dissents, dissent)
 	}
 }
 

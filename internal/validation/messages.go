@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Request ChallengeRequest CAAName CAARequest Verdict Evidence Connection RecordSet
+//msgp:vartuple Request ChallengeRequest CAAName CAARequest Verdict Evidence Dissent Connection RecordSet
 //msgp:limit arrays:128
 
 // Request describes one challenge.
@@ -56,7 +56,7 @@ type Verdict struct {
 	PersistUntil int64 // as in Evidence
 }
 
-// Evidence records a successful validation or CAA check.
+// Evidence records a validation or CAA check.
 type Evidence struct {
 	Version uint8 `json:"version"`
 	// Time is the start of the check, in Unix seconds.
@@ -68,11 +68,21 @@ type Evidence struct {
 	Connections []Connection `json:"connections,omitempty"`
 	// RecordSets holds the matching TXT record, or each relevant CAA record set that exists.
 	RecordSets []RecordSet `json:"record_sets,omitempty"`
-	// Perspectives names the remote perspectives that formed the quorum, of PerspectiveCount asked.
+	// Perspectives names the remote perspectives that corroborated the result, of PerspectiveCount asked.
 	Perspectives     []string `json:"perspectives,omitempty"`
 	PerspectiveCount int      `json:"perspective_count,omitzero"`
 	// PersistUntil is the earliest such parameter among the records of dns-persist-01 that this node and the quorum found, or 0.
 	PersistUntil int64 `json:"persist_until,omitzero"`
+	// Dissents holds the result of each asked perspective that is not in Perspectives.
+	Dissents []Dissent `json:"other_perspectives,omitempty"`
+}
+
+// Dissent is the result of a perspective that did not corroborate a check.
+type Dissent struct {
+	Name string `json:"name"`
+	// Result is ResultRejected, ResultUnavailable or ResultNotAwaited.
+	Result string `json:"result"`
+	Detail string `json:"detail,omitempty"`
 }
 
 // Connection is one connection to the subscriber.

@@ -307,10 +307,72 @@ func (z Connection) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Dissent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendString(o, z.Result)
+	o = msgp.AppendString(o, z.Detail)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Dissent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Result, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Result")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detail, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Dissent) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Result) + msgp.StringPrefixSize + len(z.Detail)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendString(o, z.Method)
@@ -336,6 +398,14 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.PerspectiveCount)
 	o = msgp.AppendInt64(o, z.PersistUntil)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Dissents)))
+	for za0004 := range z.Dissents {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Dissents[za0004].Name)
+		o = msgp.AppendString(o, z.Dissents[za0004].Result)
+		o = msgp.AppendString(o, z.Dissents[za0004].Detail)
+	}
 	return
 }
 
@@ -497,6 +567,65 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dissents")
+			return
+		}
+		if zb0006 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Dissents) >= int(zb0006) {
+			z.Dissents = (z.Dissents)[:zb0006]
+		} else {
+			z.Dissents = make([]Dissent, zb0006)
+		}
+		for za0004 := range z.Dissents {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dissents", za0004)
+				return
+			}
+			for zb0007 > 0 {
+				z.Dissents[za0004].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dissents", za0004, "Name")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Dissents[za0004].Result, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dissents", za0004, "Result")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Dissents[za0004].Detail, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Dissents", za0004, "Detail")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -523,7 +652,10 @@ func (z *Evidence) Msgsize() (s int) {
 	for za0003 := range z.Perspectives {
 		s += msgp.StringPrefixSize + len(z.Perspectives[za0003])
 	}
-	s += msgp.IntSize + msgp.Int64Size
+	s += msgp.IntSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Dissents {
+		s += 1 + msgp.StringPrefixSize + len(z.Dissents[za0004].Name) + msgp.StringPrefixSize + len(z.Dissents[za0004].Result) + msgp.StringPrefixSize + len(z.Dissents[za0004].Detail)
+	}
 	return
 }
 

@@ -102,15 +102,10 @@ func (c *check) callPerspective(perspective Perspective, retryPeriod time.Durati
 	}
 }
 
-// quorum is the perspectives that have corroborated a check, and their earliest Verdict.PersistUntil.
-type quorum struct {
-	members      []Perspective
-	persistUntil int64
-}
-
-// corroborate repeats the check at perspectives, and returns the quorum or a problem as soon as the outcome is certain. The subscriber
-// is at fault only if the refusals alone make a quorum impossible. Failed attempts and failed calls are repeated until retryDeadline.
-func (c *check) corroborate(ctx context.Context, perspectives []Perspective, retryDeadline time.Time) (*quorum, *acme.Problem) {
+// corroborate repeats the check at perspectives, and returns the last result of each, and a problem unless they are a quorum,
+// as soon as the outcome is certain. The subscriber is at fault only if the refusals alone make a quorum impossible.
+// Failed attempts and failed calls are repeated until retryDeadline.
+func (c *check) corroborate(ctx context.Context, perspectives []Perspective, retryDeadline time.Time) ([]perspectiveResult, *acme.Problem) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan perspectiveResult, len(perspectives)) // Each perspective has at most one call in progress.
@@ -124,16 +119,18 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 	for index := range perspectives {
 		startCall(index)
 	}
-	var corroborating quorum
+	lastResults := make([]perspectiveResult, len(perspectives))
+	var corroborating []Perspective
 	notRefusing := slices.Clone(perspectives)
 	for pendingCount := len(perspectives); pendingCount > 0; {
 		var result perspectiveResult
 		select {
 		case result = <-results:
 		case <-ctx.Done():
-			return nil, newLocalFailure("waiting for remote perspectives: %v", ctx.Err())
+			return lastResults, newLocalFailure("waiting for remote perspectives: %v", ctx.Err())
 		}
 		pendingCount--
+		lastResults[result.index] = result
 		perspective := perspectives[result.index]
 		c.metrics.countCorroboration(perspective.Name, result)
 		switch {
@@ -145,10 +142,8 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 				time.AfterFunc(reconnectDelay, func() { startCall(result.index) })
 			}
 		case result.verdict.Corroborated:
-			corroborating.members = append(corroborating.members, perspective)
-			corroborating.persistUntil = selectEarlierEnd(corroborating.persistUntil, result.verdict.PersistUntil)
-			if hasQuorum(corroborating.members, len(perspectives)) {
-				return &corroborating, nil
+			if corroborating = append(corroborating, perspective); hasQuorum(corroborating, len(perspectives)) {
+				return lastResults, nil
 			}
 		case result.verdict.Problem != nil:
 			problem := result.verdict.Problem
@@ -156,12 +151,12 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 			notRefusing = slices.DeleteFunc(notRefusing, func(other Perspective) bool { return other.Name == perspective.Name })
 			if !hasQuorum(notRefusing, len(perspectives)) {
 				problem.Detail = fmt.Sprintf("from the remote network perspective %s (%s): %s", perspective.Name, perspective.Registry, problem.Detail)
-				return nil, problem
+				return lastResults, problem
 			}
 		}
 	}
-	return nil, newLocalFailure("%d of %d remote perspectives corroborated the result, which is no quorum; others are unavailable",
-		len(corroborating.members), len(perspectives))
+	return lastResults, newLocalFailure("%d of %d remote perspectives corroborated the result, which is no quorum; others are unavailable",
+		len(corroborating), len(perspectives))
 }
 
 // hasQuorum applies the table of quorum requirements, and the rule that the corroborating

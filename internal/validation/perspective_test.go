@@ -43,6 +43,20 @@ func newPerspective(t *testing.T, name, registry, state string) Perspective {
 	return Perspective{name, registry, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}
 }
 
+// checkDissents requires one result for each perspective, which matches its state unless the check has ended before it.
+func checkDissents(t *testing.T, evidence *Evidence, states []string) {
+	t.Helper()
+	expectedResults := map[string]string{"refuses": ResultRejected, "down": ResultUnavailable, "noresolver": ResultUnavailable}
+	for _, dissent := range evidence.Dissents {
+		if state := states[dissent.Name[0]-'a']; dissent.Result != ResultNotAwaited && dissent.Result != expectedResults[state] {
+			t.Errorf("a perspective in the state %q has the result %+v", state, dissent)
+		}
+	}
+	if len(evidence.Perspectives)+len(evidence.Dissents) != len(states) {
+		t.Errorf("evidence %+v, expected %d results", evidence, len(states))
+	}
+}
+
 func TestPerspectiveQuorum(t *testing.T) {
 	const passes, fails, unavailable = "passes", "fails", "unavailable"
 	// The first two perspectives are in one region and all others in a second one.
@@ -72,6 +86,7 @@ func TestPerspectiveQuorum(t *testing.T) {
 			primary := newFixture(t, Config{Perspectives: perspectives})
 			primary.addRecords("_acme-challenge.a.test TXT " + computeTXTValue())
 			check := func(encoded []byte, problem *acme.Problem, refusal acme.ProblemType) {
+				checkDissents(t, mustDecodeEvidence(t, encoded), strings.Fields(states))
 				switch expected {
 				case fails:
 					checkProblem(t, problem, refusal, "from the remote network perspective")

@@ -30,7 +30,7 @@ func (c *check) retry(problem *acme.Problem) *acme.Problem {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	passesRemotely := c.startRemoteAttempt(ctx)
+	remoteResult := c.startRemoteAttempt(ctx)
 
 	var lateFailure *acme.Problem // the latest local failure after the horizon
 	attemptStart := c.startTime
@@ -41,7 +41,11 @@ func (c *check) retry(problem *acme.Problem) *acme.Problem {
 		}
 		reported := cmp.Or(localFailure, lateFailure, problem)
 		if time.Until(c.deadline) <= 0 || c.deadline.Sub(attemptStart) <= lastAttemptTimeout {
-			if !IsLocalFailure(reported) && passesRemotely.Load() {
+			remote := remoteResult.Load()
+			if remote != nil {
+				c.evidence.recordQuorum(remote.perspectives, remote.results)
+			}
+			if !IsLocalFailure(reported) && remote != nil && remote.problem == nil {
 				return newLocalFailure("the check passes at the remote perspectives, but not at this server: %s", problem.Detail)
 			}
 			return reported
@@ -91,17 +95,24 @@ func (c *check) findLocalFailure(ctx context.Context) *acme.Problem {
 	return nil
 }
 
+// remoteAttempt holds the arguments and the results of a call of corroborate.
+type remoteAttempt struct {
+	perspectives []Perspective
+	results      []perspectiveResult
+	problem      *acme.Problem
+}
+
 // startRemoteAttempt has each perspective make one attempt near the end of the retry period, unless ctx ends first.
-// The result becomes true if a quorum passes.
-func (c *check) startRemoteAttempt(ctx context.Context) *atomic.Bool {
-	var passes atomic.Bool
+// The result is nil until the outcome is certain.
+func (c *check) startRemoteAttempt(ctx context.Context) *atomic.Pointer[remoteAttempt] {
+	var finished atomic.Pointer[remoteAttempt]
 	if perspectives := *c.perspectives.Load(); len(perspectives) > 0 {
 		go func() {
 			if timeutil.Sleep(ctx, time.Until(c.deadline)-lastAttemptTimeout-minStepTimeout) == nil {
-				_, problem := c.corroborate(ctx, perspectives, time.Now())
-				passes.Store(problem == nil)
+				results, problem := c.corroborate(ctx, perspectives, time.Now())
+				finished.Store(&remoteAttempt{perspectives, results, problem})
 			}
 		}()
 	}
-	return &passes
+	return &finished
 }
