@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strings"
 	"syscall"
 
@@ -42,11 +43,12 @@ type Server struct {
 	token  string
 	logger *slog.Logger
 	mux    http.ServeMux
+	record func(*Event) error
 }
 
 // NewServer returns a server without operations that accepts token.
 func NewServer(token string, logger *slog.Logger) *Server {
-	server := &Server{token: token, logger: logger}
+	server := &Server{token: token, logger: logger, record: func(*Event) error { return nil }}
 	server.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		name := strings.TrimPrefix(request.URL.Path, PathPrefix)
 		http.Error(writer, fmt.Sprintf("this node has no operation %q: it is starting, or has another role", name), http.StatusNotFound)
@@ -57,12 +59,24 @@ func NewServer(token string, logger *slog.Logger) *Server {
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case !isFromSameMachine(request):
-		http.Error(writer, "admin operations are accepted from the node's own machine only", http.StatusForbidden)
+		s.deny(writer, request, "admin operations are accepted from the node's own machine only", http.StatusForbidden)
 	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1:
-		http.Error(writer, "the admin token is missing or belongs to another node", http.StatusUnauthorized)
+		s.deny(writer, request, "the admin token is missing or belongs to another node", http.StatusUnauthorized)
 	default:
 		s.mux.ServeHTTP(writer, request)
 	}
+}
+
+func (s *Server) deny(writer http.ResponseWriter, request *http.Request, reason string, status int) {
+	event := newEvent(StageDenied, request)
+	event.Err = errors.New(reason)
+	_ = s.record(event) // The request is refused either way.
+	http.Error(writer, reason, status)
+}
+
+func newEvent(stage Stage, request *http.Request) *Event {
+	operator, _ := url.QueryUnescape(request.Header.Get(operatorHeader))
+	return &Event{Stage: stage, Operation: strings.TrimPrefix(request.URL.Path, PathPrefix), Operator: operator, RemoteAddress: request.RemoteAddr}
 }
 
 func isFromSameMachine(request *http.Request) bool {
@@ -71,8 +85,35 @@ func isFromSameMachine(request *http.Request) bool {
 	return err == nil && isTCP && (remote.Addr().IsLoopback() || remote.Addr().Unmap() == local.AddrPort().Addr().Unmap())
 }
 
-// Handle registers handler, which may block. The operator sees the text of its error.
+// Handle registers handler, which may block. The operator sees the text of its error. The audit trail records the
+// request before handler runs, and the reply before the operator gets it, so neither may hold a secret.
 func (o Operation[Request, Reply]) Handle(server *Server, handler func(context.Context, *Request) (*Reply, error)) {
+	o.register(server, func(httpRequest *http.Request, request *Request) (*Reply, error) {
+		event := newEvent(StageStarted, httpRequest)
+		event.setMessage(request)
+		if err := server.record(event); err != nil {
+			return nil, fmt.Errorf("nothing was changed, because the audit trail cannot record the operation: %w", err)
+		}
+		reply, err := handler(httpRequest.Context(), request)
+		server.logger.Info("admin operation", "operation", string(o), "operator", event.Operator, "request", *request, "error", err)
+		if event.Stage, event.Message, event.Err = StageFinished, nil, err; err == nil {
+			event.setMessage(reply)
+		}
+		if err := server.record(event); err != nil {
+			server.logger.Error("the audit trail lacks the outcome of an admin operation", "operation", string(o), "error", err)
+		}
+		return reply, err
+	})
+}
+
+// HandleQuery is Handle for an operation that changes nothing, and so is not recorded.
+func (o Operation[Request, Reply]) HandleQuery(server *Server, handler func(context.Context, *Request) (*Reply, error)) {
+	o.register(server, func(httpRequest *http.Request, request *Request) (*Reply, error) {
+		return handler(httpRequest.Context(), request)
+	})
+}
+
+func (o Operation[Request, Reply]) register(server *Server, handler func(*http.Request, *Request) (*Reply, error)) {
 	server.mux.HandleFunc("POST "+PathPrefix+string(o), func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request Request
 		body := http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)
@@ -80,8 +121,7 @@ func (o Operation[Request, Reply]) Handle(server *Server, handler func(context.C
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		reply, err := handler(httpRequest.Context(), &request)
-		server.logger.Info("admin operation", "operation", string(o), "request", request, "error", err)
+		reply, err := handler(httpRequest, &request)
 		if err != nil {
 			status := http.StatusConflict
 			if errors.Is(err, rpc.ErrRejected) {
@@ -129,6 +169,7 @@ func (o Operation[Request, Reply]) Call(ctx context.Context, client *Client, req
 		return nil, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+client.Token)
+	httpRequest.Header.Set(operatorHeader, url.QueryEscape(describeOperator()))
 	// Unlike the default transport, this one never sends the token to a proxy.
 	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: dialFromDestination}).RoundTrip(httpRequest)
 	if err != nil {

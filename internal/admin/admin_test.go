@@ -86,3 +86,27 @@ func TestClientConnectsFromTheServersAddress(t *testing.T) {
 		t.Errorf("the error is %v, expected the source 127.0.0.2", err)
 	}
 }
+
+func TestOperationRunsOnlyAfterItsRecord(t *testing.T) {
+	var callCount int
+	var events []Event
+	operations := newTestServer(&callCount)
+	operations.SetRecorder(func(event *Event) error {
+		if events = append(events, *event); len(events) == 1 {
+			return errors.New("the disk is full")
+		}
+		return nil
+	})
+	server := httptest.NewServer(operations)
+	defer server.Close()
+	client := &Client{server.URL, testToken}
+	if _, err := double.Call(t.Context(), client, new(1)); err == nil || !strings.Contains(err.Error(), "nothing was changed") || callCount != 0 {
+		t.Fatalf("an operation without a record ran %d times, with the error %v", callCount, err)
+	}
+	if _, err := double.Call(t.Context(), client, new(21)); err != nil || len(events) != 3 {
+		t.Fatalf("the events are %+v with the error %v, expected 3", events, err)
+	}
+	if started, finished := events[1], events[2]; *started.Message.(*int) != 21 || *finished.Message.(*int) != 42 || finished.Operator != describeOperator() {
+		t.Errorf("the events are %+v and %+v, expected the request, the reply and the operator", started, finished)
+	}
+}
