@@ -117,6 +117,7 @@ func TestReplacedMachineLosesItsAuthority(t *testing.T) {
 		t.Errorf("the replacement printed %q, expected the first revocation", output)
 	}
 	obtainCertificate(t, cluster.NewSubscriber(t), "after.test")
+	auditor{t, cluster.GetNode("frontend-1").ConfigFile}.waitForText([]string{"--event", "peer-rejected"}, "was replaced by generation 1")
 }
 
 func TestRetiredFrontendLeavesNoEntryInTheStatus(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -118,6 +119,10 @@ func (d *stateDescriber) describeReplica(t *testing.T, node devcluster.Node, cou
 			if node.Role == "shard" && key[0] == 'n' { // The counters of a population's rate limits have expired and are deleted.
 				continue
 			}
+			if node.Role == "shard" && (key[0] == 'E' || key[0] == 'H') {
+				d.describeAuditPage(t, iterator.Value(), counts)
+				continue
+			}
 			if strings.IndexByte(volatilePrefixes[string(node.Role)], key[0]) >= 0 {
 				value = numberPattern.ReplaceAllString(value, "number")
 			}
@@ -131,6 +136,15 @@ func (d *stateDescriber) describeReplica(t *testing.T, node devcluster.Node, cou
 			counts[fmt.Sprintf("%s: key %c of %d bytes with %v: %s", node.Role, key[0], len(key), labels, value)]++
 		}
 		return iterator.Close()
+	}))
+}
+
+// describeAuditPage counts each record by itself, because pages follow the Raft entries. It omits the records of nodes, such as their starts.
+func (d *stateDescriber) describeAuditPage(t *testing.T, page []byte, counts map[string]int) {
+	testutil.RequireNoError(t, audit.VisitRecords(page, func(record *audit.Record, encoded []byte) {
+		if record.NodeDetail == nil {
+			counts["shard: audit record "+d.describeRecord(encoded)]++
+		}
 	}))
 }
 

@@ -230,6 +230,11 @@ func TestTokenOutagesUnderLoad(t *testing.T) {
 			r.waitUntilIssuing()
 		}
 
+		a := auditor{t, r.listRole(config.RoleFrontend)[0].ConfigFile}
+		a.waitForText([]string{"--event", "node-started"}, `"token_key":"token/key"`)
+		a.waitForText([]string{"--event", "token-failed"}, "the token returned a wrong signature")
+		a.waitForText([]string{"--event", "token-connected"}, `"token_key":"token/key"`)
+
 		t.Log("Without any token of the CA, orders wait. One token suffices to complete them.")
 		for _, node := range replicas {
 			tokens[node.Name].setFault("error")

@@ -280,4 +280,9 @@ func TestPerspectivesMustCorroborate(t *testing.T) {
 	cluster.StartNodes("perspective-1", "perspective-2")
 	testutil.RequireNoError(t, <-result)
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{first, second, third})
+
+	a := auditor{t, cluster.GetNode("frontend-1").ConfigFile}
+	a.requireText([]string{"--name", "two-refuse.test", "--event", "validation-failed"}, "/5 ", `"perspective-1","result":"rejected"`, `"perspective-2","result":"rejected"`)
+	a.requireText([]string{"--name", "caa.test", "--event", "issuance-refused"}, `"method":"caa"`, `"perspective-1","result":"rejected"`)
+	a.requireText([]string{"--name", "one-paused.test", "--event", "certificate-issued"}, "quorum=4/5", `"perspective-1","result":"not awaited"`)
 }

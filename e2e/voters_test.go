@@ -70,6 +70,7 @@ func TestGroupsGrowAndShrinkUnderLoad(t *testing.T) {
 	cluster.StartNodes("sequencer-3", "shard-1-3")
 	cluster.WaitUntilReady()
 	load.Stop()
+	auditor{t, cluster.GetNode("frontend-1").ConfigFile}.waitForText([]string{"--event", "configuration-reloaded"}, `"changed_keys":["sequencer.voters"`)
 }
 
 func TestReplicaRefusesAFileWithoutOneOfItsVoters(t *testing.T) {

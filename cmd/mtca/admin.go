@@ -19,6 +19,7 @@ type adminCommand struct {
 	Reload           reloadCommand           `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
 	RotateTLS        rotateTLSCommand        `cmd:"" name:"rotate-tls" help:"Replace the internal TLS certificates in the output directory of mtca init."`
 	Evidence         evidenceCommand         `cmd:"" help:"Show the validation evidence of one certificate."`
+	Audit            auditCommand            `cmd:"" help:"Search or export the audit trail."`
 	Revoke           revokeCommand           `cmd:"" help:"Revoke certificates by serial number."`
 	RevokeRange      revokeRangeCommand      `cmd:"" help:"Revoke a range of serial numbers."`
 	SetRenewalWindow setRenewalWindowCommand `cmd:"" help:"Move the suggested renewal window of a range of serial numbers."`

@@ -152,7 +152,7 @@ func (c *listRulesCommand) Run(ctx context.Context) error {
 type suspensionFlags struct {
 	nodeFlags
 	Account string `required:"" placeholder:"ACCOUNT" help:"The URL or ID of the account."`
-	Comment string `placeholder:"TEXT" help:"The reason, for the node's log."`
+	Comment string `placeholder:"TEXT" help:"The reason, for the audit trail."`
 }
 
 func (f *suspensionFlags) setSuspended(ctx context.Context, isSuspended bool, changedFormat, unchangedFormat string) error {

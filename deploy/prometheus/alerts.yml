@@ -90,6 +90,11 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} cannot sign, because its PKCS #11 token fails." }
+      - alert: AuditRecordsWaiting
+        expr: mtca_audit_spooled_files > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} holds audit records that no shard has stored." }
       - alert: ClockWrong
         expr: abs(mtca_node_clock_offset_seconds) > 5
         for: 1m

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
@@ -95,7 +96,7 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	return &shardapi.Account{
 		ID: shardapi.NewAccountID(f.selectKeyShard(thumbprint)), PublicKeyInfo: e.key.PublicKeyInfo, Thumbprint: thumbprint,
 		Contact: request.Contact, TermsAgreed: request.TermsOfServiceAgreed,
-		ExternalBinding: request.ExternalAccountBinding, CreatedAt: f.config.Clock.Now().Unix(),
+		ExternalBinding: request.ExternalAccountBinding, CreatedAt: f.config.Clock.Now().Unix(), ClientAddress: audit.EncodeAddress(e.Address),
 	}, nil
 }
 
@@ -240,6 +241,10 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
 			return nil, newConcurrentRestrictionProblem()
 		}
+		if err := f.checkAccountChangeLimit(&next); err != nil {
+			return nil, err
+		}
+		next.ClientAddress = audit.EncodeAddress(e.Address)
 		updateID := rand.Uint64()
 		if next.Thumbprint != current.Thumbprint {
 			updateID = deriveKeyChangeID(current.Version, current.PublicKeyInfo, next.PublicKeyInfo)

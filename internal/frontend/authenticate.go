@@ -57,6 +57,7 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, target endpoi
 			return acme.NewProblem(acme.Malformed, "%v", err)
 		}
 	}
+	e.isVerified = true
 	e.ReleaseBody()
 	if !f.redeemNonce(e, header.Nonce) {
 		return describeBadNonce(header.Nonce)

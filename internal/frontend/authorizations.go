@@ -7,12 +7,14 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/validation"
@@ -75,7 +77,7 @@ func (f *Frontend) deactivateAuthorization(e *exchange, id shardapi.Authorizatio
 	if request.Status != acme.StatusDeactivated {
 		return nil, acme.NewProblem(acme.Malformed, `"status" is %.32q, expected %q`, request.Status, acme.StatusDeactivated)
 	}
-	current, err := f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationDeactivated}, nil, e.getTimeout())
+	current, err := f.recordValidation(e.Address, id, shardapi.Validation{Stage: shardapi.ValidationDeactivated}, nil, e.getTimeout())
 	if err == nil && current.Validation.Stage != shardapi.ValidationDeactivated {
 		err = acme.NewProblem(acme.Malformed, "authorization is %s; only a pending or valid one can be deactivated",
 			current.CurrentStatus())
@@ -124,14 +126,15 @@ func (f *Frontend) startValidation(
 	if current.CurrentStatus() != acme.StatusPending {
 		return current, nil
 	}
-	return f.newValidationJob(e.account, current.Order, id, current.Identifier, attempt).start(f, e)()
+	e.subject.identifiers = []acme.Identifier{current.Identifier}
+	return f.newValidationJob(e, current.Order, id, current.Identifier, attempt).start(f, e)()
 }
 
 // resumeValidation holds a poll until a started validation is final. The frontend that started
 // it may be dead, so this one validates too; the first result wins.
 func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
 	for isValidationRunning(current.Order, &current.Validation, current.GetTime()) {
-		next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation).start(f, e)()
+		next, err := f.newValidationJob(e, current.Order, id, current.Identifier, current.Validation).start(f, e)()
 		if errors.Is(err, errJobRunning) {
 			next, err = f.readAuthorization(id, e.getTimeout())
 		}
@@ -152,20 +155,21 @@ func isValidationRunning(order *shardapi.Order, v *shardapi.Validation, now time
 // newValidationJob takes the type and the ancestor from started, and the thumbprint too if it has one, so that a key change
 // does not affect a challenge in progress (RFC 8555, Section 7.3.5).
 func (f *Frontend) newValidationJob(
-	owner *account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, started shardapi.Validation,
+	e *exchange, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, started shardapi.Validation,
 ) job[shardapi.AuthorizationReply] {
 	type reply = shardapi.AuthorizationReply
+	owner, address := e.account, e.Address
 	challengeType, thumbprint := started.Type, cmp.Or(started.Thumbprint, owner.thumbprint)
 	lastFailure := new(atomic.Pointer[acme.Problem])
 	return job[reply]{
 		lastFailure: lastFailure,
 		isResumed:   started.Stage == shardapi.ValidationStarted,
 		fail: func(problem *acme.Problem) (*reply, error) {
-			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, SkippedLabelCount: started.SkippedLabelCount}, nil, commitTimeout)
+			return f.recordValidation(address, id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, SkippedLabelCount: started.SkippedLabelCount}, nil, commitTimeout)
 		},
 		key: jobKey{order: id.Order, index: id.Index},
 		markStarted: func(timeout time.Duration) (*reply, error) {
-			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint, SkippedLabelCount: started.SkippedLabelCount}, nil, timeout)
+			return f.recordValidation(address, id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint, SkippedLabelCount: started.SkippedLabelCount}, nil, timeout)
 		},
 		reserve: func(e *exchange) (*quota.Event, error) { return f.reserveValidation(e, order, id, identifier) },
 		check: func(ctx context.Context, reservation *quota.Event) (func() (*reply, error), error) {
@@ -179,6 +183,7 @@ func (f *Frontend) newValidationJob(
 			})
 			if problem != nil {
 				if validation.IsLocalFailure(problem) {
+					f.recordUndecided(audit.KindValidationUndecided, address, order, []acme.Identifier{identifier}, challengeType, evidence, problem)
 					return nil, problem
 				}
 				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}
@@ -199,7 +204,7 @@ func (f *Frontend) newValidationJob(
 				} else if err := f.endStreak(owner, identifier); err != nil {
 					return nil, err
 				}
-				current, err := f.recordValidation(id, result, evidence, commitTimeout)
+				current, err := f.recordValidation(address, id, result, evidence, commitTimeout)
 				if err == nil {
 					reservation.ReportSuccess(id.Order.Shard())
 					if result.Stage == shardapi.ValidationFailed && current.Validation.Stage == shardapi.ValidationFailed {
@@ -213,9 +218,9 @@ func (f *Frontend) newValidationJob(
 }
 
 func (f *Frontend) recordValidation(
-	id shardapi.AuthorizationID, next shardapi.Validation, evidence []byte, timeout time.Duration,
+	address netip.Addr, id shardapi.AuthorizationID, next shardapi.Validation, evidence []byte, timeout time.Duration,
 ) (*shardapi.AuthorizationReply, error) {
-	request := shardapi.ValidationRequest{ID: id, Validation: next, Evidence: evidence}
+	request := shardapi.ValidationRequest{ID: id, Validation: next, Evidence: evidence, ClientAddress: audit.EncodeAddress(address)}
 	current, err := shardapi.RecordValidation.Call(f.getShard(id.Order.Shard()), &request, timeout)
 	return current, f.recordAuthorization(id, current, err)
 }

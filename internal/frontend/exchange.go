@@ -43,6 +43,10 @@ type exchange struct {
 	// isRepeatedKeyChange means that the request is a key change that has taken effect already.
 	isRepeatedKeyChange bool
 
+	// isVerified means that key has signed the request. Handlers set subject.
+	isVerified bool
+	subject    auditSubject
+
 	// hasDeferredJob is set once a job of this request has found no slot.
 	hasDeferredJob bool
 }

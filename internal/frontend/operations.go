@@ -29,12 +29,28 @@ type RuleChange struct {
 	IsRemoval bool            `json:"removal"`
 }
 
-// SuspensionRequest names an account by its URL or ID. The node logs Comment.
+// AddSubjects implements admin.Subject.
+func (c *RuleChange) AddSubjects(subjects *admin.Subjects) {
+	for _, rule := range c.Rules {
+		parts := strings.FieldsFunc(rule.Subject, func(separator rune) bool { return separator == ' ' || separator == ',' })
+		if quota.Kind(rule.Kind).HasAccount() && len(parts) > 0 {
+			subjects.Account, parts = parts[0], parts[1:]
+		}
+		if rule.Kind != shardapi.RuleBlockedKey {
+			subjects.Names = append(subjects.Names, parts...)
+		}
+	}
+}
+
+// SuspensionRequest names an account by its URL or ID. Comment is for the audit trail.
 type SuspensionRequest struct {
 	Account   string `json:"account"`
 	Suspended bool   `json:"suspended"`
 	Comment   string `json:"comment"`
 }
+
+// AddSubjects implements admin.Subject.
+func (r *SuspensionRequest) AddSubjects(subjects *admin.Subjects) { subjects.Account = r.Account }
 
 // SuspensionReply is the result of SetSuspended.
 type SuspensionReply struct {
@@ -44,21 +60,22 @@ type SuspensionReply struct {
 
 // RegisterOperations adds the frontend's operations to server.
 func (f *Frontend) RegisterOperations(server *admin.Server) {
-	LookUpEvidence.Handle(server, func(_ context.Context, request *EvidenceRequest) (*EvidenceReport, error) {
+	LookUpEvidence.HandleQuery(server, func(_ context.Context, request *EvidenceRequest) (*EvidenceReport, error) {
 		return f.FetchEvidence(request)
 	})
 	ChangeRules.Handle(server, f.changeRules)
-	ListRules.Handle(server, func(context.Context, *admin.Empty) (*shardapi.RuleList, error) {
+	ListRules.HandleQuery(server, func(context.Context, *admin.Empty) (*shardapi.RuleList, error) {
 		err := f.copyRules(f.getShard(0), ruleTimeout)
 		return new(f.getRules()), err
 	})
 	SetShares.Handle(server, f.setShares)
-	ListShares.Handle(server, func(context.Context, *admin.Empty) (*ShareList, error) {
+	ListShares.HandleQuery(server, func(context.Context, *admin.Empty) (*ShareList, error) {
 		err := f.copyRules(f.getShard(0), ruleTimeout)
 		return f.ListShares(), err
 	})
 	SetSuspended.Handle(server, f.setSuspended)
 	f.registerPauseOperations(server)
+	f.registerAuditOperations(server)
 }
 
 func (f *Frontend) fetchReferencedAccount(reference string) (*account, error) {

@@ -22,6 +22,7 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if err := e.decodePayload(&request); err != nil {
 		return err
 	}
+	e.subject.identifiers = request.Identifiers
 	if request.NotBefore != "" || request.NotAfter != "" {
 		return acme.NewProblem(acme.Malformed, `"notBefore" and "notAfter" are not supported; choose a "profile" instead`)
 	}
@@ -133,7 +134,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 	var waits []func() (*shardapi.AuthorizationReply, error)
 	for i := range state.Validations {
 		if started := &state.Validations[i]; isValidationRunning(&state.Order, started, state.GetTime()) {
-			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started)
+			resumed := f.newValidationJob(e, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started)
 			waits = append(waits, resumed.start(f, e))
 		}
 	}

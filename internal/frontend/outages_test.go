@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -115,7 +116,7 @@ func TestResumedCheckFailsOnceItsLimitIsReached(t *testing.T) {
 	testutil.Must(shardapi.FinalizeOrder.Call(node.getShard(0), &shardapi.FinalizeRequest{
 		Stage: shardapi.FinalizationStarted, Issuance: shardapi.Issuance{Order: getOrderID(finalized), PublicKeyInfo: encodeKey(generateKey())},
 	}, responseTimeout))
-	testutil.Must(node.recordValidation(shardapi.AuthorizationID{Order: getOrderID(validated)},
+	testutil.Must(node.recordValidation(netip.Addr{}, shardapi.AuthorizationID{Order: getOrderID(validated)},
 		shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01}, nil, responseTimeout))
 	node.obtain(owner, "a.test")
 	node.failChallenge(owner, node.createOrder(owner, newOrderRequest("b.test")))

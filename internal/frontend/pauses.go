@@ -169,7 +169,7 @@ func (f *Frontend) fetchFailingNames(request *NameSelection) (*FailingNameList, 
 }
 
 func (f *Frontend) registerPauseOperations(server *admin.Server) {
-	ListFailingNames.Handle(server, func(_ context.Context, request *NameSelection) (*FailingNameList, error) {
+	ListFailingNames.HandleQuery(server, func(_ context.Context, request *NameSelection) (*FailingNameList, error) {
 		list, _, err := f.fetchFailingNames(request)
 		return list, err
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -131,7 +132,7 @@ func (f *Frontend) storeNewOrder(e *exchange, order *shardapi.Order) (*shardapi.
 func (f *Frontend) storeOrder(e *exchange, request *shardapi.CreateOrderRequest, certificate replacedCertificate) (*shardapi.OrderReply, error) {
 	order, shard, replaced := &request.Order, f.getShard(request.Order.ID.Shard()), certificate.order
 	createOrder := func(replaced *shardapi.OrderID) (*shardapi.OrderReply, error) {
-		sent := shardapi.CreateOrderRequest{Order: *order, Replaced: replaced, Predecessor: certificate.predecessor, Limits: request.Limits}
+		sent := shardapi.CreateOrderRequest{Order: *order, Replaced: replaced, Predecessor: certificate.predecessor, Limits: request.Limits, ClientAddress: audit.EncodeAddress(e.Address)}
 		reply, err := shardapi.CreateOrder.Call(shard, &sent, e.getTimeout())
 		if errors.Is(err, rpc.ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", errOrderMayBeStored, err)

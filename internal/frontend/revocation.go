@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
@@ -38,12 +41,17 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := f.authorizeRevocation(e, record, request.Reason); err != nil {
+	err = f.authorizeRevocation(e, record, request.Reason)
+	e.subject = record.getAuditSubject()
+	if err != nil {
 		return err
 	}
 	// Only a signature of the key proves that the requester has it. Otherwise anyone who replays a
 	// CSR could block the key of another subscriber.
 	blockKey := request.Reason == sequencerapi.ReasonKeyCompromise && e.account == nil
+	if err := f.recordRevocation(e, audit.KindRevocationRequested, request.Reason, blockKey); err != nil {
+		return fmt.Errorf("%w: the audit trail cannot record the revocation: %w", rpc.ErrUnavailable, err)
+	}
 	routes := record.issuer.routes
 	reply, err := sequencerapi.Revoke.Call(&routes.Sequencer, &sequencerapi.RevokeRequest{
 		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(), ExpectedEntry: record.Encoded,
@@ -53,6 +61,11 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	}
 	if blockKey {
 		f.blockedKeys.add(record.Entry.PublicKeyInfoHash)
+	}
+	if !reply.AlreadyRevoked {
+		if err := f.recordRevocation(e, audit.KindCertificateRevoked, request.Reason, blockKey); err != nil {
+			f.config.Logger.Error("the audit trail lacks the outcome of a revocation", "serial", record.Serial.Format(), "error", err)
+		}
 	}
 	// Only a reader's copy outlasts a restore of the sequencer, and shows in the client's next request.
 	if _, err := readerapi.GetStatus.Call(&routes.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getTimeout()); err != nil {

@@ -77,6 +77,7 @@ func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Res
 	}
 	if err != nil {
 		f.writeError(e, err)
+		f.recordRefusal(e, toProblem(err))
 	}
 	if name != pathDirectory {
 		e.response.Links = append(e.response.Links, f.directoryLink)

@@ -22,6 +22,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
@@ -100,7 +101,8 @@ func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16) *Fronten
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
 	log, verifier := newFakeLog(), testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier()
 	frontend, err := New(Config{
-		Number: number, WaitForCPU: runtime.Gosched,
+		Recorder: testutil.Must(audit.NewRecorder(audit.RecorderConfig{SpoolDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.DiscardHandler)})),
+		Number:   number, WaitForCPU: runtime.Gosched,
 		BaseURL:   testBaseURL,
 		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}, Settings{

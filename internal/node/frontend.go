@@ -38,6 +38,7 @@ func (n *node) startFrontend() (*role, error) {
 		BaseURL:              n.config.Cluster.ACME.URL,
 		CheckCA:              n.checkCAIsPrepared,
 		Validator:            validator,
+		Recorder:             n.recorder,
 		Clock:                n.loop,
 		MaxJobCount:          jobCount,
 		ReportValidationTime: n.peers.dialer.ReportExternalWait,

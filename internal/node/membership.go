@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
@@ -62,6 +63,7 @@ func (n *node) authorizePeer(chain []*x509.Certificate) error {
 	if err := n.currentConfig.Load().Cluster.CheckIdentity(identity, m.generations[identity.Name]); err != nil {
 		if time.Since(m.refusalTimes[err.Error()]) > refusalLifetime {
 			n.logger.Warn("refusing a peer", "error", err)
+			go n.spoolRecord(audit.NewNodeRecord(audit.KindPeerRejected, nil, err))
 		}
 		m.refusalTimes[err.Error()] = time.Now()
 		return rpc.NotMemberError(err.Error())

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/hugepages"
@@ -48,6 +49,7 @@ type node struct {
 	probe      *parallelism.Probe
 	mux        *rpc.Mux
 	admin      *admin.Server
+	recorder   *audit.Recorder // set by run
 	statusMux  *http.ServeMux
 	// publicListener is nil if the role has none. It does no TLS: see newPublicTLSConfig and servePublic.
 	publicListener net.Listener
@@ -158,9 +160,13 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	defer n.loop.Stop()
 	defer n.peers.close()
 	n.startClock()
+	stopAudit, err := n.startAudit()
+	if err != nil {
+		return fmt.Errorf("opening the spool of audit records: %w", err)
+	}
+	defer stopAudit()
 	defer n.serveStatus().Close()
 
-	var err error
 	if n.probe, err = parallelism.NewProbe(); err != nil {
 		return err
 	}
@@ -170,6 +176,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
+	n.recordConfiguration(audit.KindNodeStarted, n.config, nil)
 	n.publishRole(started)
 	n.loop.Post(n.reportClock)
 	n.loop.Post(n.reportToken)
@@ -186,6 +193,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	err = n.waitForStop(ctx, hangups)
 	n.logger.Info("node stopping", "error", err)
 	n.stopping.Store(true)
+	n.spoolRecord(audit.NewNodeRecord(audit.KindNodeStopped, nil, err))
 	n.drain(started)
 	stopRPC()
 	if n.archives.bucket != nil {

@@ -33,7 +33,7 @@ type recovery struct {
 // registerRecovery takes nil for sequencer on a shard.
 func (n *node) registerRecovery(replica *raftgroup.Replica, sequencer *sequenceradmin.Service) {
 	r := &recovery{loop: n.loop, replica: replica, replicaID: uint64(n.config.Member.Number), sequencer: sequencer}
-	nodeapi.PlanRecovery.Handle(n.admin, func(ctx context.Context, request *nodeapi.RecoveryRequest) (*nodeapi.RecoveryReply, error) {
+	nodeapi.PlanRecovery.HandleQuery(n.admin, func(ctx context.Context, request *nodeapi.RecoveryRequest) (*nodeapi.RecoveryReply, error) {
 		effects, _, err := r.planRecovery(ctx, request)
 		return &nodeapi.RecoveryReply{Sentences: effects}, err
 	})

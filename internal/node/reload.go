@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 )
@@ -39,7 +40,9 @@ func (n *node) publishRole(started *role) {
 func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
+	previous := n.currentConfig.Load()
 	reply, err := n.applyConfiguration()
+	n.recordConfiguration(audit.KindConfigurationReloaded, previous, err)
 	if err == nil {
 		return reply, nil
 	}

@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/revocation"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 )
@@ -88,6 +89,7 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		InitialLog:          sequencer.InitialLog{Size: ca.InitialLog.Size, Root: ca.InitialLog.Root, Directory: ca.InitialLog.Directory},
 		ListReaders:         n.listOwnReaders,
 		ListOtherSequencers: func() []rpc.Caller { return n.getSequencerCallers().others },
+		Observer:            revocation.Observer{OnCRLsSigned: n.recordCRLs, OnKeyMatchesRevoked: n.recordKeyScan},
 		EvidenceRetention:   cluster.ACME.GetEvidenceRetention(),
 	}
 	for index, mirror := range cluster.Mirrors {

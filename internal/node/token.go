@@ -18,7 +18,11 @@ func (n *node) getTokenKey() *signingkey.TokenKey {
 func (n *node) connectToken() (disconnect func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	if key := n.getTokenKey(); key != nil {
-		go key.Run(ctx, n.logger, func() { n.loop.Post(n.reportToken) })
+		recordChange := n.newTokenRecorder(key)
+		go key.Run(ctx, n.logger, func() {
+			n.loop.Post(n.reportToken)
+			recordChange()
+		})
 	}
 	return cancel
 }

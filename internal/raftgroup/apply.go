@@ -82,6 +82,9 @@ func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []
 			results = append(results, result)
 		}
 	}
+	if finisher, ok := s.config.StateMachine.(EntryFinisher); ok {
+		finisher.FinishEntry()
+	}
 	s.replica.metrics.commands.Add(float64(commandCount))
 	return results, nil
 }

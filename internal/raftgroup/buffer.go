@@ -16,6 +16,12 @@ type BufferedMachine interface {
 	SetBuffer(buffer *writebuffer.Buffer)
 }
 
+// EntryFinisher is implemented by a BufferedMachine that combines the writes of the commands of one entry.
+type EntryFinisher interface {
+	// FinishEntry follows the last Apply of an entry, and may write to the buffer too.
+	FinishEntry()
+}
+
 // Applying waits for the disk while the write buffer holds this multiple of its nominal size.
 const maxBufferFactor = 4
 

@@ -7,6 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/revocation"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	ListReaders func() []rpc.Caller
 	// ListOtherSequencers, if not nil, returns the sequencers of the cluster's other active CAs by CA index, and nil for every other CA.
 	ListOtherSequencers func() []rpc.Caller
+	// Observer is for the audit trail.
+	Observer revocation.Observer
 	// LogNumber is the latest log that the operator knows to have been opened. It survives a rollback.
 	LogNumber uint16
 

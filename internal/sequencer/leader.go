@@ -79,7 +79,7 @@ func newLeader(s *Sequencer) *leader {
 	revocationConfig := &revocation.Config{
 		Runner: shared.Runner, State: s.state, GetDatabase: s.replica.State, Propose: s.propose, Advance: l.advance,
 		Certificate: s.certificate, Key: s.config.Key, Signer: s.signer, PartBytes: s.config.Limits.DocumentPartBytes,
-		PrefixURLs: append([]string{s.config.PrefixURL}, s.config.FormerPrefixURLs...),
+		PrefixURLs: append([]string{s.config.PrefixURL}, s.config.FormerPrefixURLs...), Observer: s.config.Observer,
 	}
 	l.crls = revocation.NewCRLPublisher(revocationConfig)
 	l.lists = revocation.NewListPublisher(revocationConfig)

@@ -99,6 +99,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerFailureHandlers(mux)
 	s.registerKeyMarkHandlers(mux)
 	s.registerLimitHandlers(mux)
+	s.registerAuditHandlers(mux)
 	createOrder := newHandler(s, s.prepareOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
 	})
@@ -154,7 +155,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, LacksEarlierMark: request.LacksEarlierMark}
+	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, LacksEarlierMark: request.LacksEarlierMark, ClientAddress: request.ClientAddress}
 	s.proposeTimed(state.CommandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
 		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
 			return replacement, err

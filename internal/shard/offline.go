@@ -126,6 +126,7 @@ func (o *Offline) Commit(orderCount int) error {
 	if o.finalizedCount != previous+uint64(orderCount) {
 		return fmt.Errorf("the state machine finalized %d of %d orders", o.finalizedCount-previous, orderCount)
 	}
+	o.state.FinishEntry(o.buffer)
 	return o.replica.CommitEntry()
 }
 

@@ -47,6 +47,8 @@ type Shard struct {
 	queueDelay time.Duration
 	// Older orders have their own queue, so that they delay no step of a new one.
 	pointReads, orderReads readQueue
+	// searchCount is the number of audit queries in progress.
+	searchCount int
 	// queuedCount is the number of requests that wait for the loop or for a read.
 	queuedCount atomic.Int64
 	stopwatch   retention.Stopwatch // extends state.GetAges
@@ -97,6 +99,9 @@ func (s *Shard) Apply(_ *pebble.Batch, command []byte) (any, error) {
 	defer s.stopwatch.Observe(s.state.GetAges(), s.loop.Monotonic)
 	return s.state.Apply(s.buffer, command)
 }
+
+// FinishEntry implements raftgroup.EntryFinisher.
+func (s *Shard) FinishEntry() { s.state.FinishEntry(s.buffer) }
 
 // ApplyOverride implements raftgroup.OverrideObserver.
 func (s *Shard) ApplyOverride(*pebble.Batch) error { return s.state.StartEpoch(s.buffer) }

@@ -53,6 +53,9 @@ func newTokenKey(reference Reference, publicKey crypto.PublicKey) *TokenKey {
 // Public implements crypto.Signer.
 func (k *TokenKey) Public() crypto.PublicKey { return k.publicKey }
 
+// String returns the labels of the token and the key.
+func (k *TokenKey) String() string { return k.reference.Token + "/" + k.reference.Label }
+
 // Err returns why the key cannot sign, or nil. It does not block.
 func (k *TokenKey) Err() error {
 	_, err := k.getProcess()

@@ -84,6 +84,9 @@ func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 					for _, crl := range crls {
 						pause += time.Duration(len(crl)) * crlPausePerByte
 					}
+					if p.OnCRLsSigned != nil {
+						p.OnCRLsSigned(record.Number, crls)
+					}
 					p.transfers.publish(documentSet{CRLRecord: record, scope: scope, documents: crls}, now)
 					p.task.PauseUntil(now + pause)
 					finish(nil)

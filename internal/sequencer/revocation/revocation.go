@@ -36,6 +36,14 @@ type Config struct {
 	PrefixURLs []string
 	// PartBytes bounds the part of a document in one reply.
 	PartBytes int
+	Observer
+}
+
+// Observer is notified on the loop. Each field may be nil.
+type Observer struct {
+	OnCRLsSigned func(number uint64, crls [][]byte)
+	// OnKeyMatchesRevoked is called with certificates that were revoked because their key is blocked.
+	OnKeyMatchesRevoked func([]sequencerapi.Revocation)
 }
 
 func (c *Config) commit(command *state.Command, done func(error)) {

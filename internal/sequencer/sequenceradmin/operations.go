@@ -35,6 +35,11 @@ type RevokeRequest struct {
 	BlockKey bool       `json:"block_key"`
 }
 
+// AddSubjects implements admin.Subject.
+func (r *RevokeRequest) AddSubjects(subjects *admin.Subjects) {
+	subjects.Serials = append(subjects.Serials, r.Serial)
+}
+
 // RevokeReply is described by sequencerapi.RevokeReply.
 type RevokeReply struct {
 	AlreadyRevoked bool `json:"already_revoked"`
@@ -50,6 +55,9 @@ type RenewalWindow struct {
 	SetID          uint64          `json:"set_id,omitzero"`
 	SetSize        int             `json:"set_size,omitzero"`
 }
+
+// AddSubjects implements admin.Subject.
+func (w *RenewalWindow) AddSubjects(subjects *admin.Subjects) { subjects.Range = w.Serials }
 
 // NextLogRequest completes the log with LogNumber and continues with the next, unless that log is closed already.
 type NextLogRequest struct {
@@ -89,11 +97,11 @@ type Service struct {
 
 // Register adds the operations to server.
 func (s *Service) Register(server *admin.Server) {
-	ListLogs.Handle(server, s.listLogs)
-	ListCertificateNames.Handle(server, s.ListNames)
-	GetRenewalSchedule.Handle(server, s.getRenewalSchedule)
+	ListLogs.HandleQuery(server, s.listLogs)
+	ListCertificateNames.HandleQuery(server, s.ListNames)
+	GetRenewalSchedule.HandleQuery(server, s.getRenewalSchedule)
 	s.registerIncidents(server)
-	AwaitReader.Handle(server, s.awaitReader)
+	AwaitReader.HandleQuery(server, s.awaitReader)
 	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
 		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{
 			Serial: request.Serial, Reason: request.Reason, BlockKey: request.BlockKey, RequestID: rand.Uint64(), IsByOperator: true,

@@ -35,6 +35,8 @@ type Account struct {
 	Suspended bool
 	// FailureHashes is the ascending FailureHash of each FailureStreak of the account. UpdateAccount does not change it.
 	FailureHashes []byte
+	// ClientAddress is that of the request that makes this version, for the audit trail. The stored account has none.
+	ClientAddress []byte
 }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts

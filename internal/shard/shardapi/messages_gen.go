@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
@@ -33,6 +33,7 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Suspended)
 	o = msgp.AppendBytes(o, z.FailureHashes)
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -167,6 +168,14 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientAddress, bts, err = msgp.ReadBytesBytes(bts, z.ClientAddress)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -185,7 +194,7 @@ func (z *Account) Msgsize() (s int) {
 	for za0005 := range z.Contact {
 		s += msgp.StringPrefixSize + len(z.Contact[za0005])
 	}
-	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.FailureHashes)
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.FailureHashes) + msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 
@@ -1023,8 +1032,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1062,6 +1071,7 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -1168,6 +1178,14 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientAddress, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1203,6 +1221,7 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 	} else {
 		s += z.Predecessor.Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 
@@ -2328,8 +2347,8 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendBytes(o, (z.LeafHash)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
@@ -2350,6 +2369,7 @@ func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasPassedLimit)
 	o = msgp.AppendBytes(o, (z.AccountKeyHash)[:])
 	o = msgp.AppendBool(o, z.HasUnchargedNames)
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -2517,6 +2537,14 @@ func (z *Issuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientAddress, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2535,7 +2563,7 @@ func (z *Issuance) Msgsize() (s int) {
 	for za0004 := range z.Validations {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Validations[za0004].Type)) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Validations[za0004].Detail)
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 
@@ -5441,8 +5469,8 @@ func (z *Validation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ValidationRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.ID.Order)[:])
@@ -5453,6 +5481,7 @@ func (z *ValidationRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.Evidence)
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -5515,6 +5544,14 @@ func (z *ValidationRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientAddress, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5529,7 +5566,7 @@ func (z *ValidationRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ValidationRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence)
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence) + msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 

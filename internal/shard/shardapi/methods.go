@@ -33,6 +33,8 @@ type CreateOrderRequest struct {
 	// Predecessor is the certificate that Order.Replaces names, if this shard has issued it. The leader derives Replaced from it.
 	// Unless its issuance record passes Order.CheckReplaced and Order.CanClaimAtCreation, the reply is empty.
 	Predecessor *Predecessor
+	// ClientAddress is that of the request, for the audit trail.
+	ClientAddress []byte `msg:",zerocopy"`
 }
 
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.
@@ -94,6 +96,8 @@ type ValidationRequest struct {
 	ID         AuthorizationID
 	Validation Validation
 	Evidence   []byte `msg:",zerocopy"`
+	// ClientAddress is that of the request, for the audit trail.
+	ClientAddress []byte `msg:",zerocopy"`
 }
 
 // FinalizeRequest moves a ready order to a later stage. The first public key wins.

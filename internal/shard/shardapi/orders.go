@@ -282,6 +282,8 @@ type Issuance struct {
 	AccountKeyHash mtc.Hash
 	// HasUnchargedNames marks a replacement without a precedent that has used ExemptionRequested, after a refusal.
 	HasUnchargedNames bool
+	// ClientAddress is that of the finalize request, for the audit trail.
+	ClientAddress []byte `msg:",zerocopy"`
 }
 
 // HasExpired reports whether the certificate has expired at now.

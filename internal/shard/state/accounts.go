@@ -30,13 +30,14 @@ func CheckClaim(reader writebuffer.Reader, request *shardapi.ClaimRequest) (bool
 	return err == nil && existing == nil, err
 }
 
-func (s *State) claimKey(batch *writebuffer.Buffer, _ time.Time, request *shardapi.ClaimRequest) error {
+func (s *State) claimKey(batch *writebuffer.Buffer, now time.Time, request *shardapi.ClaimRequest) error {
 	if !request.IsChecked {
 		if succeeds, err := CheckClaim(batch, request); !succeeds {
 			return err
 		}
 	}
 	if account := request.NewAccount; account != nil {
+		s.auditAccount(batch, now, nil, account)
 		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
 			return err
 		}
@@ -48,7 +49,7 @@ func (s *State) claimKey(batch *writebuffer.Buffer, _ time.Time, request *sharda
 	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
 }
 
-func (s *State) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *shardapi.Account) error {
+func (s *State) updateAccount(batch *writebuffer.Buffer, now time.Time, account *shardapi.Account) error {
 	current, err := GetAccount(batch, account.ID)
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
@@ -59,6 +60,7 @@ func (s *State) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *s
 	}
 	account.Version++
 	account.FailureHashes = current.FailureHashes
+	s.auditAccount(batch, now, current, account)
 	return s.putRecord(batch, makeAccountKey(account.ID), account)
 }
 

@@ -53,7 +53,8 @@ func (s *State) expireRecords(batch *writebuffer.Buffer, now time.Time, command 
 	deleteTable(batch, tableKeyHashes)
 	err := s.putMetadata(batch)
 	// On a quiet shard, a generation would otherwise never be full, and so never expire.
-	if s.indexes.Load().earlier.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
+	isNewDay := toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay
+	if s.indexes.Load().earlier.setBitCount > 0 && isNewDay {
 		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
 	}
 	// A span lasts as long as the orders that it certifies.
@@ -64,7 +65,8 @@ func (s *State) expireRecords(batch *writebuffer.Buffer, now time.Time, command 
 	for _, expired := range s.metadata.Streams {
 		err = errors.Join(err, expireIssuances(batch, expired.Epoch, issuanceCutoff))
 	}
-	return err
+	batch.DeleteRange([]byte{tableEvidence}, makeEvidenceKey(shardapi.AuthorizationID{Order: oldestOrder}))
+	return errors.Join(err, s.expireTrail(batch, isNewDay, issuanceCutoff))
 }
 
 // expireIssuances deletes the issuance records of epoch that were certified before cutoff.

@@ -14,7 +14,7 @@ import (
 )
 
 // The first byte of a key selects its table. Every table that expires starts with a time or a
-// sequence number, so expiry is a range delete.
+// sequence number, so expiry is a range delete. Package audit has the tables 'E' to 'J'.
 const (
 	tableMetadata      = 'm' // -> metadata
 	tableAges          = 't' // -> retention.Timeline
@@ -30,6 +30,7 @@ const (
 	tableSpans         = 's' // last position -> span
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> orderOutcome
 	tableCancellations = 'x' // order ID of a replacement that may not be created -> that ID
+	tableEvidence      = 'e' // order ID, identifier index -> the evidence of a successful validation that no issuance record has
 	tableCounters      = 'n' // see package counters
 	tableDeactivation  = 'd' // only in format version 2
 	tablePendingCopies = 'p' // only in format version 2
@@ -82,6 +83,11 @@ func makeCancellationKey(id shardapi.OrderID) []byte {
 
 func makeValidationKey(id shardapi.AuthorizationID) []byte {
 	return append(makeOrderKey(id.Order, partValidation), id.Index)
+}
+
+func makeEvidenceKey(id shardapi.AuthorizationID) []byte {
+	key := make([]byte, 0, orderKeySize)
+	return append(append(append(key, tableEvidence), id.Order[:]...), id.Index)
 }
 
 func makePositionKey(table byte, epoch uint16, sequence uint64) []byte {

@@ -69,6 +69,7 @@ func startTestReplica(t *testing.T, files *vfs.MemFS, log [][]byte, seed uint64)
 func (r *testReplica) applyLast(t *testing.T, log [][]byte) {
 	testutil.RequireNoError(t, r.buffer.Update(func() error {
 		_, err := r.Apply(r.buffer, log[len(log)-1])
+		r.FinishEntry(r.buffer)
 		r.buffer.Set(appliedCountKey, binary.AppendUvarint(nil, uint64(len(log))))
 		return err
 	}))

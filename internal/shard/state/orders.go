@@ -100,6 +100,7 @@ func (s *State) createOrder(batch *writebuffer.Buffer, now time.Time, request *s
 		return err
 	}
 	s.indexOrder(batch, order, outcomeOpen)
+	s.auditOrder(batch, now, request)
 	if s.observer.OnOrderCreated != nil {
 		s.observer.OnOrderCreated(order)
 	}
@@ -137,10 +138,14 @@ func (s *State) recordValidation(batch *writebuffer.Buffer, now time.Time, reque
 	case next.Stage == shardapi.ValidationDeactivated && (status == acme.StatusPending || status == acme.StatusValid):
 		record.Validation.Stage = shardapi.ValidationDeactivated
 	case status == acme.StatusPending && next.Stage > record.Validation.Stage:
-		*record = validationRecord{Validation: next, Evidence: bytes.Clone(request.Evidence)}
+		*record = validationRecord{Validation: next}
+		if next.Stage != shardapi.ValidationFailed { // Only the audit trail needs the evidence of a failure.
+			record.Evidence = bytes.Clone(request.Evidence)
+		}
 	default:
 		return nil
 	}
+	s.auditValidation(batch, now, &stored.order, request)
 	hash := hashIdentifiers(kindControl, stored.order.Account, stored.order.Identifiers[request.ID.Index])
 	latest, err := s.findControl(batch, hash, now)
 	if err != nil {
@@ -179,6 +184,7 @@ func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 	case shardapi.FinalizationStarted:
 		next.PublicKeyInfo = bytes.Clone(issuance.PublicKeyInfo)
 	case shardapi.FinalizationFailed:
+		s.auditRefusal(batch, now, &current.Order, request)
 		if err := s.forbidReuse(batch, &current.Order, request.Problem); err != nil {
 			return err
 		}
@@ -191,6 +197,7 @@ func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 		if next.Position, err = s.appendIssuance(batch, request.CAIndex, issuance); err != nil {
 			return err
 		}
+		s.deleteCopiedEvidence(batch, &current.Order)
 		if err := s.recordPrecedent(batch, now, &current.Order, issuance); err != nil {
 			return err
 		}

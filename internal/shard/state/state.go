@@ -1,5 +1,5 @@
-// Package state is the replicated state of a shard: its keys, its commands, and what it keeps in memory. Only State.Apply and
-// State.StartEpoch change it. docs/formats.md lists the keys, and journal/shard-store.md has the alternatives.
+// Package state is the replicated state of a shard: its keys, its commands, and what it keeps in memory. Only State.Apply,
+// State.FinishEntry and State.StartEpoch change it. docs/formats.md lists the keys, and journal/shard-store.md has the alternatives.
 //
 // The methods of a State belong to one goroutine, the event loop, unless their comments say otherwise.
 package state
@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/counters"
@@ -37,6 +38,7 @@ const (
 	CommandMarkKeys          = 12
 	CommandStoreRules        = 13
 	CommandSuspendAccount    = 14
+	CommandAppendAudit       = 15
 	CommandRecordFailure     = 20
 	CommandDeleteStreaks     = 21
 
@@ -65,6 +67,9 @@ type State struct {
 	lastSpan epochSpan
 	scratch  []byte
 	observer Observer
+	trails   [audit.TrailCount]audit.Trail
+	// auditRecord is reused by newOrderRecord.
+	auditRecord audit.Record
 }
 
 // Observer is notified while a command is applied. Each field may be nil.
@@ -105,7 +110,7 @@ func (s *State) Load(reader writebuffer.Reader) error {
 	}
 	s.lastSpan, s.counters = epochSpan{}, new(counters.Table)
 	s.updatePlacementFlag()
-	return errors.Join(s.counters.Load(reader, tableCounters, s.GetTime()), s.orders.reset(reader), s.partitions.load(reader), s.loadIndexes(reader))
+	return errors.Join(s.counters.Load(reader, tableCounters, s.GetTime()), s.orders.reset(reader), s.partitions.load(reader), s.loadIndexes(reader), s.loadTrails(reader))
 }
 
 // OpenView returns a state that only reads, from snapshot. It has no order cache and no counters. It may run off the loop.
@@ -126,7 +131,7 @@ func (s *State) putMetadata(batch *writebuffer.Buffer) error {
 	return s.putRecord(batch, makeMetadataKey(), &s.metadata)
 }
 
-// Apply executes a committed command, and returns its result for the proposer, or nil.
+// Apply executes a committed command, and returns its result for the proposer, or nil. FinishEntry must follow in the same update of batch.
 func (s *State) Apply(batch *writebuffer.Buffer, command []byte) (any, error) {
 	s.result = nil
 	err := s.dispatchCommand(batch, command)
@@ -164,6 +169,8 @@ func (s *State) dispatchCommand(batch *writebuffer.Buffer, command []byte) error
 		return applyMessage(batch, command, s.storeRules)
 	case CommandSuspendAccount:
 		return applyMessage(batch, command, s.suspendAccount)
+	case CommandAppendAudit:
+		return applyMessage(batch, command, s.appendAuditRecords)
 	case CommandMarkKeys:
 		return applyMessage(batch, command, s.markKeys)
 	case CommandApplyEvents:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer/buffertest"
@@ -64,3 +65,31 @@ func TestOrderListMergesPartitions(t *testing.T) {
 const expiryStep = 2 * time.Hour
 
 var testAccount = shardapi.AccountID{11: 1}
+
+// Replicas stop for an upgrade at different positions of the log, so their trails would differ otherwise.
+func TestCommandsOfEarlierReleasesWriteNoAuditRecord(t *testing.T) {
+	m := &model{T: t, now: time.Unix(1_800_000_000, 0)}
+	for index := range m.replicas {
+		m.replicas[index] = startTestReplica(t, vfs.NewCrashableMem(), nil, 0)
+	}
+	order := shardapi.Order{ID: shardapi.NewOrderID(0, m.now), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}}}
+	m.commit(CommandClaimKey, &shardapi.ClaimRequest{NewAccount: &shardapi.Account{}})
+	m.commit(CommandCreateOrder, &shardapi.CreateOrderRequest{Order: order})
+	m.commit(CommandRecordValidation, &shardapi.ValidationRequest{
+		ID: order.AuthorizationID(0), Validation: shardapi.Validation{Stage: shardapi.ValidationSucceeded, Time: m.now.Unix()}, Evidence: []byte{1},
+	})
+	checkTables := func() {
+		for key := range m.replicas[0].readAllKeys(t) {
+			if key[0] == tableEvidence || 'E' <= key[0] && key[0] <= 'J' {
+				t.Fatalf("the state has the key %q", key)
+			}
+		}
+	}
+	checkTables()
+	m.commit(CommandFinalizeOrder, &shardapi.FinalizeRequest{Stage: shardapi.FinalizationSequenced, Issuance: shardapi.Issuance{Order: order.ID}})
+	m.commit(CommandCertified, &CertifiedCommand{Spans: []Span{{Count: 1, FirstSerial: mtc.NewSerial(1, 0)}}})
+	if finalizedCount, certifiedCount := m.replicas[0].CountEntries(); finalizedCount != 1 || certifiedCount != 1 {
+		t.Fatalf("%d entries are finalized and %d certified, expected 1", finalizedCount, certifiedCount)
+	}
+	checkTables()
+}

@@ -231,12 +231,16 @@ func (s *State) recordCertified(batch *writebuffer.Buffer, now time.Time, comman
 		}
 	}
 	for _, id := range command.Rejected {
-		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or its key or the account's key was blocked meanwhile; place a new order")
+		problem := newRejectedEntryProblem()
 		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.markNullEntries(batch, command.Epoch, command.NullSequences), s.putMetadata(batch))
+	return errors.Join(s.markNullEntries(batch, command.Epoch, command.NullSequences), s.auditOutcomes(batch, now, command), s.putMetadata(batch))
+}
+
+func newRejectedEntryProblem() *acme.Problem {
+	return acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or its key or the account's key was blocked meanwhile; place a new order")
 }
 
 // StartEpoch closes the open streams, because a sequencer may know later sequence numbers of them from entries that a

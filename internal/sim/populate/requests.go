@@ -71,6 +71,9 @@ func (b *requestBuilder) buildRound(number uint32) (round, error) {
 	return built, nil
 }
 
+// clientAddress is that of every subscriber in the audit trail.
+var clientAddress = []byte{127, 0, 0, 1}
+
 func (b *requestBuilder) buildClaim(accountNumber uint32, now time.Time) (*shardapi.ClaimRequest, error) {
 	account, err := b.population.DeriveAccount(b.keys, accountNumber)
 	if err != nil {
@@ -79,7 +82,7 @@ func (b *requestBuilder) buildClaim(accountNumber uint32, now time.Time) (*shard
 	publicKeyInfo, err := testkey.MarshalPublicKey(account.Key)
 	return &shardapi.ClaimRequest{
 		Thumbprint: account.Thumbprint, Claim: shardapi.KeyClaim{Account: account.ID},
-		NewAccount: &shardapi.Account{ID: account.ID, PublicKeyInfo: publicKeyInfo, Thumbprint: account.Thumbprint, TermsAgreed: true, CreatedAt: now.Unix()},
+		NewAccount: &shardapi.Account{ID: account.ID, PublicKeyInfo: publicKeyInfo, Thumbprint: account.Thumbprint, TermsAgreed: true, CreatedAt: now.Unix(), ClientAddress: clientAddress},
 	}, err
 }
 
@@ -87,7 +90,7 @@ func (b *requestBuilder) buildOrder(site *load.AgedSite, owner shardapi.AccountI
 	identifiers := site.ListIdentifiers()
 	order := shardapi.Order{ID: b.population.DeriveOrderID(site, owner, identifiers[0]), Account: owner, Identifiers: identifiers}
 	rand.Read(order.TokenSeed[:])
-	built := &shard.OfflineOrder{Creation: shardapi.CreateOrderRequest{Order: order}, Serial: site.Serial}
+	built := &shard.OfflineOrder{Creation: shardapi.CreateOrderRequest{Order: order, ClientAddress: clientAddress}, Serial: site.Serial}
 	for index := range identifiers {
 		request, err := b.buildValidation(site, &order, index)
 		if err != nil {
@@ -95,7 +98,7 @@ func (b *requestBuilder) buildOrder(site *load.AgedSite, owner shardapi.AccountI
 		}
 		built.Validations = append(built.Validations, request)
 	}
-	issuance := shardapi.Issuance{Order: order.ID, CAATime: site.Time.Unix()}
+	issuance := shardapi.Issuance{Order: order.ID, CAATime: site.Time.Unix(), ClientAddress: clientAddress}
 	var evidenceErr error
 	issuance.CAAEvidence, evidenceErr = newEvidence(site, validation.MethodCAA).MarshalMsg(nil)
 	if issuance.PublicKeyInfo, err = b.keys.DerivePublicKey(site.KeyType, b.population.DeriveKeySeed(site)); err == nil {
@@ -120,7 +123,7 @@ func (b *requestBuilder) buildValidation(site *load.AgedSite, order *shardapi.Or
 	}
 	encoded, err := evidence.MarshalMsg(nil)
 	return shardapi.ValidationRequest{
-		ID: order.AuthorizationID(index), Evidence: encoded,
+		ID: order.AuthorizationID(index), Evidence: encoded, ClientAddress: clientAddress,
 		Validation: shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: site.Time.Unix()},
 	}, err
 }

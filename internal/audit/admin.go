@@ -1,0 +1,82 @@
+package audit
+
+import (
+	"encoding/base64"
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"net/netip"
+	"path"
+	"slices"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// maxMessageSize bounds the text of an operator's request or of its reply.
+	maxMessageSize = 64 << 10
+	// maxSubjectCount is the number of serial numbers, or of names, after which an operation gets another record.
+	maxSubjectCount = 1000
+	// MaxLabelSize bounds a name, a path, or another short text that a client controls.
+	MaxLabelSize = 256
+)
+
+// NewNodeRecord returns a record with message in JSON. message and failure may be nil.
+func NewNodeRecord(kind Kind, message any, failure error) *Record {
+	record := &Record{Kind: kind, NodeDetail: new(NodeDetail)}
+	if message != nil {
+		encoded, err := json.Marshal(message, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+		if err != nil {
+			encoded = []byte(err.Error())
+		}
+		record.NodeDetail.Message = Truncate(string(encoded), maxMessageSize)
+	}
+	if failure != nil {
+		record.Problem = &acme.Problem{Type: "error", Detail: Truncate(failure.Error(), maxMessageSize)}
+	}
+	return record
+}
+
+var adminKinds = [...]Kind{admin.StageDenied: KindAdminDenied, admin.StageStarted: KindAdminStarted, admin.StageFinished: KindAdminFinished}
+
+// RecordAdminEvent is the recorder of an admin.Server.
+func (r *Recorder) RecordAdminEvent(event *admin.Event) error {
+	record, subjects := NewNodeRecord(adminKinds[event.Stage], event.Message, event.Err), &event.Subjects
+	detail := record.NodeDetail
+	detail.Action, detail.Operator = Truncate(event.Operation, MaxLabelSize), Truncate(event.Operator, MaxLabelSize)
+	remote, _ := netip.ParseAddrPort(event.RemoteAddress)
+	if event.Stage == admin.StageDenied {
+		<-r.StartRefusal(remote.Addr(), record)
+		return nil
+	}
+	record.Address = EncodeAddress(remote.Addr())
+	detail.RangeStart, detail.RangeEnd = subjects.Range.Start, subjects.Range.End
+	if account, err := base64.RawURLEncoding.DecodeString(path.Base(subjects.Account)); err == nil {
+		record.Account = account
+	}
+	var names []string
+	for _, name := range subjects.Names {
+		names = append(names, Truncate(name, MaxLabelSize))
+	}
+	slices.Sort(names)
+	return r.Record(splitRecord(record, slices.Compact(names), subjects.Serials)...)
+}
+
+// splitRecord returns record with the first names and serials, and further records without its message for the others.
+func splitRecord(record *Record, names []string, serials []mtc.Serial) []*Record {
+	records := []*Record{record}
+	for {
+		nameCount, serialCount := min(len(names), maxSubjectCount), min(len(serials), maxSubjectCount)
+		last := records[len(records)-1]
+		last.Names, last.Serials = names[:nameCount], serials[:serialCount]
+		names, serials = names[nameCount:], serials[serialCount:]
+		if len(names) == 0 && len(serials) == 0 {
+			return records
+		}
+		records = append(records, &Record{
+			Kind: record.Kind, Address: record.Address, Problem: record.Problem,
+			NodeDetail: &NodeDetail{Action: record.NodeDetail.Action, Operator: record.NodeDetail.Operator},
+		})
+	}
+}

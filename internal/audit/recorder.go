@@ -1,0 +1,267 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const (
+	// attemptTimeout is the wait for one shard, and recordTimeout, which outlasts a failover, that for all.
+	attemptTimeout = 750 * time.Millisecond
+	recordTimeout  = 3 * time.Second
+	retryInterval  = time.Second
+	// maxAppendSize is the size after which a request gets no further record.
+	maxAppendSize = 256 << 10
+
+	// The bytes of refusals that a node records for one network, and for all.
+	networkBytesPerSecond, networkBurstBytes = 64, 1 << 20
+	totalBytesPerSecond, totalBurstBytes     = 4 << 10, 16 << 20
+	// Beyond them, each summaryInterval has one record for each of maxSummaryCount networks, and one for the others.
+	summaryInterval = time.Minute
+	maxSummaryCount = 256
+	// maxRefusalCount bounds the refusals that are being stored.
+	maxRefusalCount = 1024
+	// maxSpooledCount is the number of files at which the spool accepts no more refusals.
+	maxSpooledCount = 20_000
+)
+
+// RecorderConfig configures a Recorder.
+type RecorderConfig struct {
+	Node string
+	// ListShards returns the shards that accept records. If it is nil, records go only to Logger.
+	ListShards func() []rpc.Caller
+	// FirstShard is the index in ListShards that is tried first.
+	FirstShard     int
+	SpoolDirectory string
+	Now            func() time.Time
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Recorder sends the records of one node to any shard, and keeps them on the node's disk while none answers. Its methods
+// set the time and the NodeDetail's ID and Node of a record, and are safe for concurrent use.
+type Recorder struct {
+	config    RecorderConfig
+	spool     spool
+	spooled   chan struct{}
+	nextShard atomic.Int64
+	isFailing atomic.Bool // the last attempt to reach a shard failed
+
+	networkBudget *Budget
+	totalBudget   *rate.Limiter
+	refusalSlots  *semaphore.Weighted
+	omittedTotal  prometheus.Counter
+	mutex         sync.Mutex
+	omitted       map[uint64]*omission // by network; 0 stands for those beyond maxSummaryCount
+}
+
+type omission struct {
+	address []byte // of the first refusal
+	count   int
+}
+
+// NewRecorder returns a recorder, which needs Run.
+func NewRecorder(config RecorderConfig) (*Recorder, error) {
+	r := &Recorder{
+		config: config, spool: spool{directory: config.SpoolDirectory, writeSlots: make(chan struct{}, maxWriteCount)}, spooled: make(chan struct{}, 1), omitted: map[uint64]*omission{},
+		networkBudget: NewBudget(time.Second/networkBytesPerSecond, networkBurstBytes), totalBudget: rate.NewLimiter(totalBytesPerSecond, totalBurstBytes),
+		refusalSlots: semaphore.NewWeighted(maxRefusalCount),
+	}
+	factory := promauto.With(config.Registerer)
+	r.omittedTotal = factory.NewCounter(prometheus.CounterOpts{
+		Name: "mtca_audit_omitted_refusals_total", Help: "Refused requests that the audit trail counts but does not describe.",
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mtca_audit_spooled_files", Help: "Files of audit records that only this node's disk holds."},
+		func() float64 { return float64(r.spool.fileCount.Load()) })
+	r.nextShard.Store(int64(config.FirstShard))
+	paths, err := r.spool.listFiles()
+	r.spool.fileCount.Store(int64(len(paths)))
+	return r, err
+}
+
+// Record returns once a shard has committed records or, after recordTimeout, the node's disk holds them.
+func (r *Recorder) Record(records ...*Record) error {
+	if r.isFailing.Load() { // An outage should not slow each step of its repair.
+		return r.store(r.encode(records), attemptTimeout)
+	}
+	return r.store(r.encode(records), recordTimeout)
+}
+
+// RecordInRequest is Record within the deadline of a subscriber's request: it tries one shard, or none during an outage.
+func (r *Recorder) RecordInRequest(record *Record) error {
+	return r.store(r.encode([]*Record{record}), r.getRequestTimeout())
+}
+
+func (r *Recorder) getRequestTimeout() time.Duration {
+	if r.isFailing.Load() {
+		return 0
+	}
+	return attemptTimeout
+}
+
+// Spool returns once the node's disk holds records or, if that fails, a shard.
+func (r *Recorder) Spool(records ...*Record) error { return r.store(r.encode(records), 0) }
+
+// StartRefusal is Record for an event that anybody at address can repeat. Beyond the budgets it only counts the event.
+// It does not block, and closes the channel once either has happened.
+func (r *Recorder) StartRefusal(address netip.Addr, record *Record) <-chan struct{} {
+	record.Address = EncodeAddress(address)
+	encoded, done := r.encode([]*Record{record}), make(chan struct{})
+	if r.spool.fileCount.Load() >= maxSpooledCount || !r.networkBudget.Take(admission.IdentifyAddress(address).Network, len(encoded)) ||
+		!r.totalBudget.AllowN(time.Now(), len(encoded)) || !r.refusalSlots.TryAcquire(1) {
+		r.countOmission(address)
+		close(done)
+		return done
+	}
+	go func() {
+		defer r.refusalSlots.Release(1)
+		defer close(done)
+		if r.store(encoded, r.getRequestTimeout()) != nil {
+			r.countOmission(address)
+		}
+	}()
+	return done
+}
+
+func (r *Recorder) countOmission(address netip.Addr) {
+	network := admission.IdentifyAddress(address).Network
+	r.omittedTotal.Inc()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.omitted[network] == nil && len(r.omitted) >= maxSummaryCount {
+		network, address = 0, netip.Addr{}
+	}
+	if r.omitted[network] == nil {
+		r.omitted[network] = &omission{address: EncodeAddress(address)}
+	}
+	r.omitted[network].count++
+}
+
+func (r *Recorder) encode(records []*Record) (encoded []byte) {
+	for _, record := range records {
+		if record.NodeDetail == nil {
+			record.NodeDetail = new(NodeDetail)
+		}
+		record.Time, record.NodeDetail.ID, record.NodeDetail.Node = r.config.Now().Unix(), rand.Uint64(), r.config.Node
+		encoded, _ = record.MarshalMsg(encoded) // A Record has no field whose encoding can fail.
+	}
+	return encoded
+}
+
+func (r *Recorder) store(encoded []byte, timeout time.Duration) error {
+	if r.config.ListShards == nil {
+		return VisitRecords(encoded, func(record *Record, _ []byte) { r.config.Logger.Info("audit record", "record", record.Describe()) })
+	}
+	if timeout > 0 && r.send(context.Background(), encoded, timeout) == nil {
+		return nil
+	}
+	err := r.spool.writeFile(encoded)
+	if err != nil && timeout == 0 && r.send(context.Background(), encoded, attemptTimeout) == nil {
+		return nil
+	}
+	select {
+	case r.spooled <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+// send tries the shards in turn, starting with the one that last answered.
+func (r *Recorder) send(ctx context.Context, encoded []byte, timeout time.Duration) (err error) {
+	shards, deadline := r.config.ListShards(), time.Now().Add(timeout)
+	for rejectedCount := 0; rejectedCount < len(shards) && time.Now().Before(deadline); {
+		next := r.nextShard.Load()
+		if err = appendRecords(ctx, shards[next%int64(len(shards))], encoded, attemptTimeout); err == nil {
+			break
+		}
+		if r.nextShard.CompareAndSwap(next, next+1); !errors.Is(err, rpc.ErrUnavailable) {
+			rejectedCount++
+		}
+	}
+	r.isFailing.Store(err != nil)
+	return err
+}
+
+// appendRecords stores encoded records on shard, in requests of bounded size that each take at most timeout.
+func appendRecords(ctx context.Context, shard rpc.Caller, encoded []byte, timeout time.Duration) error {
+	var sizes []int
+	err := VisitRecords(encoded, func(_ *Record, record []byte) {
+		if len(sizes) == 0 || sizes[len(sizes)-1] >= maxAppendSize {
+			sizes = append(sizes, 0)
+		}
+		sizes[len(sizes)-1] += len(record)
+	})
+	for ; len(sizes) > 0 && err == nil; encoded, sizes = encoded[sizes[0]:], sizes[1:] {
+		_, err = Append.CallContext(ctx, shard, &AppendRequest{Records: encoded[:sizes[0]]}, timeout)
+	}
+	return err
+}
+
+// Run sends the spooled records and the counts of omitted refusals, until ctx ends.
+func (r *Recorder) Run(ctx context.Context) {
+	summaries := time.NewTicker(summaryInterval)
+	defer summaries.Stop()
+	var lastError error
+	for ctx.Err() == nil {
+		err := r.spool.drain(func(records []byte) error { return r.send(ctx, records, attemptTimeout) })
+		var retry <-chan time.Time
+		spooled := r.spooled
+		if err != nil && ctx.Err() == nil {
+			retry, spooled = time.After(retryInterval), nil
+			if lastError == nil {
+				r.config.Logger.Info("audit records wait on this node's disk", "reason", err)
+			}
+		}
+		lastError = err
+		select {
+		case <-ctx.Done():
+		case <-retry:
+		case <-spooled:
+		case <-summaries.C:
+			r.summarize()
+		}
+	}
+}
+
+// Finish waits for the refusals in progress, and spools the counts of the omitted ones. Later refusals are not stored.
+func (r *Recorder) Finish() {
+	_ = r.refusalSlots.Acquire(context.Background(), maxRefusalCount) // The context never ends.
+	r.summarize()
+}
+
+// summarize spools the counts of the refusals that were omitted since the last call.
+func (r *Recorder) summarize() {
+	if r.spool.fileCount.Load() >= maxSpooledCount { // The counts keep growing in memory.
+		return
+	}
+	r.mutex.Lock()
+	var records []*Record
+	for _, omitted := range r.omitted {
+		records = append(records, &Record{
+			Kind: KindRefusalsOmitted, Address: omitted.address, NodeDetail: &NodeDetail{Message: fmt.Sprintf(`{"count":%d}`, omitted.count)},
+		})
+	}
+	clear(r.omitted)
+	r.mutex.Unlock()
+	if len(records) == 0 {
+		return
+	}
+	if err := r.Spool(records...); err != nil {
+		r.config.Logger.Error("storing the counts of omitted refusals failed", "error", err)
+	}
+}
