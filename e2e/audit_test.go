@@ -261,3 +261,31 @@ func checkOneRecordPerEntry(a auditor, size uint64) {
 		return nil
 	})
 }
+
+// checkAuditTrail takes a certificate of the first CA that its subscriber has revoked, and one of the second that an operator has.
+func (k *keyChange) checkAuditTrail(first, second *testcluster.Certificate) {
+	a := auditor{k.t, k.GetNode("frontend-1").ConfigFile}
+	k.runOnFrontend(2, "name the issuer with --ca", "audit", "--serial", formatSerial(second))
+	k.runOnFrontend(2, "is not one of the cluster's CAs", "audit", "--ca", "32473.9")
+	a.waitForText([]string{"--serial", formatSerial(first), "--ca", oldCAID, "--event", "certificate-revoked"}, "ca="+oldCAID)
+	a.waitForText([]string{"--serial", formatSerial(second), "--ca", newCAID, "--event", "admin"}, "action=revoke")
+	for _, id := range []string{oldCAID, newCAID} { // The first CA's log is the longer one, so both have this serial number.
+		entries := a.find("--serial", formatSerial(second), "--ca", id, "--event", "certificate-issued", "--event", "admin")
+		isSecond := slices.ContainsFunc(entries, func(entry audit.Entry) bool { return entry.Order == path.Base(second.Order.URL) })
+		if isSecond != (id == newCAID) || len(entries) == 0 || slices.ContainsFunc(entries, func(entry audit.Entry) bool { return entry.CA != id }) {
+			k.t.Errorf("--ca %s finds %v", id, entries)
+		}
+	}
+	a.waitForText([]string{"--event", "admin-finished"}, "action=set-shares")
+	a.requireNoQueries("list-shares", "evidence")
+}
+
+// requireNoQueries fails the test if the trail has a record of one of actions, or of a search.
+func (a auditor) requireNoQueries(actions ...string) {
+	a.t.Helper()
+	for _, entry := range a.find("--event", "admin") {
+		if slices.Contains(actions, entry.Action) || strings.HasPrefix(entry.Action, "audit") {
+			a.t.Errorf("the trail has the read-only operation %v", &entry)
+		}
+	}
+}

@@ -229,6 +229,7 @@ func TestCAKeyChangeUnderLoad(t *testing.T) {
 	}
 	runRoutineChange(t, k.Cluster, "ca-2-sequencer-1", 0, "", "revoke", "--ca", newCAID, "--serial", formatSerial(canary), "--reason", "superseded")
 	k.requireVerification(canary, snapshotFile, "invalid: revoked")
+	k.checkAuditTrail(early, canary)
 	if metrics := fetchMetrics(t, k.GetNode("ca-2-reader-1")); !strings.Contains(metrics, `mtca_reader_landmark_size{ca="32473.3"}`) {
 		t.Error("the metrics of the second CA's reader lack its ID")
 	}

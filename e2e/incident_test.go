@@ -89,6 +89,12 @@ func TestIncidentProcedureUnderLoad(t *testing.T) {
 	waitUntilRejected(t, cluster, second)
 	checkCommand(nil, "incident status --name caa", 0, " 2 revoked and replaced\n           1 revoked and not replaced")
 	checkEqual(t, "the window outside the incident", s.fetchRenewalInfo(t, unaffected), usualWindow)
+	a := auditor{t, cluster.GetNode("frontend-1").ConfigFile}
+	a.waitForText([]string{"--serial", formatSerial(second), "--event", "admin-finished"}, "action=revoke-sets")
+	a.waitForText([]string{"--serial", formatSerial(second), "--event", "admin-started"}, "action=add-set-block")
+	a.waitForText([]string{"--event", "admin-started"}, `"incident_name":"caa"`)
+	a.requireEvents("", "--serial", formatSerial(unaffected), "--event", "admin")
+	a.requireNoQueries("list-incidents", "select-certificates", "count-by-account", "record-incident-sample")
 	checkHistory(nil)
 
 	t.Run("status page", func(t *testing.T) {

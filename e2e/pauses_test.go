@@ -74,6 +74,10 @@ func TestPausedNamesUnderLoad(t *testing.T) {
 	}
 	owner.obtain(t, "xn--bcher-kva.test")
 	runChange(0, "has no failing names", "resume-names", byURL)
+	a := auditor{t, s.GetNode("frontend-1").ConfigFile}
+	a.waitForText([]string{"--name", "*.second.test", byURL, "--event", "admin"}, "action=resume-names")
+	a.waitForText([]string{byURL, "--event", "names-resumed"}, "xn--bcher-kva.test")
+	a.requireNoQueries("list-failing-names")
 
 	arguments := []string{"request", "--endpoints", filepath.Join(s.Directory, "endpoints.json"), "--out", t.TempDir(), "--dns-persist", "request.test"}
 	waitForCondition(t, "mtca request prints the link", func() bool {

@@ -52,7 +52,7 @@ Example:
 // nodeFlags selects the node of an admin command.
 type nodeFlags struct {
 	Config string            `required:"" placeholder:"FILE" help:"The node file of the node."`
-	CA     mtc.TrustAnchorID `name:"ca" placeholder:"ID" help:"The CA that the command concerns. With several CAs, evidence and the commands for a sequencer replica require it."`
+	CA     mtc.TrustAnchorID `name:"ca" placeholder:"ID" help:"The CA that the command concerns. With several CAs, evidence, audit --serial and the commands for a sequencer replica require it."`
 }
 
 // checkCA keeps a serial number or log number of one CA from reaching the sequencer of another.
@@ -62,7 +62,7 @@ func (f nodeFlags) checkCA(operation string) error {
 	case operation == string(frontend.LookUpEvidence) || !isForReplica && f.CA == "": // The running node does not depend on its files.
 		return nil
 	case !isForReplica:
-		return cmp.Or[error](err, usageError{errors.New("--ca applies only to evidence and to the commands for a sequencer replica")})
+		return cmp.Or[error](err, usageError{errors.New("--ca applies only to evidence, audit and the commands for a sequencer replica")})
 	}
 	if id := settings.GetCA().ID.TrustAnchorID; f.CA != id && (f.CA != "" || len(settings.Cluster.ListActiveCAs()) > 1) {
 		return usageError{fmt.Errorf("%s belongs to CA %v, and each CA has its own serial numbers and logs; pass --ca %[2]v, or use a replica of the intended CA", settings.Name, id)}

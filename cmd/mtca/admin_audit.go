@@ -22,6 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -47,7 +48,7 @@ type auditCommand struct {
 func (auditCommand) Help() string {
 	return `The node is any frontend. Without a selection the command exports all records. If a shard does not answer,
 it prints the records of the others and exits with 1. docs/audit.md lists the events.
-A serial number is LOG/INDEX, such as 1/42, or hexadecimal as openssl prints it.
+A serial number is LOG/INDEX, such as 1/42, or hexadecimal as openssl prints it. With several CAs it needs --ca.
 
 Examples:
   mtca admin audit --config /etc/mtca/frontend-1/node.toml --name www.example.com
@@ -130,11 +131,21 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return usageError{err}
 	}
-	client, shards, err := listAuditShards(ctx, c.nodeFlags, c.Shard)
+	client, err := nodeapi.NewAdminClient(c.Config)
 	if err != nil {
 		return err
 	}
-	search := &auditSearch{client: client, shards: shards, output: os.Stdout, isJSON: c.JSON, records: map[string]recordOrder{}}
+	scope, err := frontend.GetAuditScope.Call(ctx, client, &admin.Empty{})
+	if err != nil {
+		return err
+	}
+	search := &auditSearch{client: client, caIDs: scope.CAIDs, output: os.Stdout, isJSON: c.JSON, records: map[string]recordOrder{}}
+	if query.CANumber, err = c.selectCA(scope); err != nil {
+		return usageError{err}
+	}
+	if search.shards, err = c.selectShards(scope); err != nil {
+		return usageError{err}
+	}
 	if query.Serial == 0 {
 		search.collect(ctx, query, nil)
 	} else {
@@ -146,34 +157,39 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return search.err
 }
 
-// listAuditShards returns the indexes of the shards with numbers, or of all if there is none.
-func listAuditShards(ctx context.Context, flags nodeFlags, numbers []uint16) (*admin.Client, []uint16, error) {
-	client, err := nodeapi.NewAdminClient(flags.Config)
-	if err != nil {
-		return nil, nil, err
+// selectCA returns the value of audit.Query.CANumber.
+func (c *auditCommand) selectCA(scope *frontend.AuditScope) (uint8, error) {
+	switch index := slices.Index(scope.CAIDs, c.CA); {
+	case index >= 0:
+		return audit.EncodeCAIndex(index), nil
+	case c.CA != "":
+		return 0, fmt.Errorf("--ca %v is not one of the cluster's CAs, %v", c.CA, scope.CAIDs)
+	case c.Serial.Serial != 0 && scope.HasSeveralIssuers:
+		return 0, errors.New("each CA of this cluster has its own serial numbers; name the issuer with --ca")
 	}
-	shardCount, err := frontend.CountShards.Call(ctx, client, &admin.Empty{})
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, number := range numbers {
-		if number == 0 || number > *shardCount {
-			return nil, nil, usageError{fmt.Errorf("the cluster has no shard %d", number)}
+	return 0, nil
+}
+
+// selectShards returns the indexes of the shards that --shard names, or of all if it names none.
+func (c *auditCommand) selectShards(scope *frontend.AuditScope) (indexes []uint16, err error) {
+	for _, number := range c.Shard {
+		if number == 0 || number > scope.ShardCount {
+			return nil, fmt.Errorf("the cluster has no shard %d", number)
 		}
 	}
-	var indexes []uint16
-	for index := range *shardCount {
-		if len(numbers) == 0 || slices.Contains(numbers, index+1) {
+	for index := range scope.ShardCount {
+		if len(c.Shard) == 0 || slices.Contains(c.Shard, index+1) {
 			indexes = append(indexes, index)
 		}
 	}
-	return client, indexes, nil
+	return indexes, nil
 }
 
 // auditSearch collects the results of queries, and prints them by time.
 type auditSearch struct {
 	client *admin.Client
 	shards []uint16 // those that have not failed
+	caIDs  []mtc.TrustAnchorID
 	output io.Writer
 	isJSON bool
 	// records holds the encoded records that are not printed yet.
@@ -237,8 +253,8 @@ func (s *auditSearch) collectCertificate(ctx context.Context, query audit.Query)
 	var names []string
 	var reusedOrders [][]byte
 	filter := query
-	filter.Serial = 0
-	s.collect(ctx, audit.Query{Serial: query.Serial}, func(record *audit.Record) bool {
+	filter.Serial, filter.CANumber = 0, 0
+	s.collect(ctx, audit.Query{Serial: query.Serial, CANumber: query.CANumber}, func(record *audit.Record) bool {
 		if record.Kind == audit.KindCertificateIssued {
 			order, names = record.Order, slices.Clone(record.Names)
 		}
@@ -283,7 +299,7 @@ func (s *auditSearch) print() {
 	writer := bufio.NewWriterSize(s.output, 1<<16)
 	for _, next := range sorted {
 		_ = audit.VisitRecords([]byte(next.encoded), func(record *audit.Record, _ []byte) { // addPage has decoded it.
-			line, err := format(record.Describe(), writer.AvailableBuffer())
+			line, err := format(record.Describe(s.caIDs), writer.AvailableBuffer())
 			_, _ = writer.Write(line) // Flush returns the error.
 			if err != nil {
 				s.err = errors.Join(s.err, err)

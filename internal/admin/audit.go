@@ -38,16 +38,29 @@ type Event struct {
 type Subjects struct {
 	Serials []mtc.Serial
 	Range   mtc.SerialRange
+	Blocks  []SerialBlock
 	// Account is an account ID or URL.
 	Account string
 	Names   []string
 }
+
+// SerialBlock is a sequencerapi.SerialBlock.
+type SerialBlock struct {
+	Start mtc.Serial
+	Data  []byte
+}
+
+// Summarizer is implemented by a request whose bulk is in its Subjects. The result replaces it as Event.Message.
+type Summarizer interface{ Summarize() any }
 
 // Subject is implemented by a request or reply that concerns particular certificates, names or an account.
 type Subject interface{ AddSubjects(*Subjects) }
 
 func (e *Event) setMessage(message any) {
 	e.Message = message
+	if summarizer, ok := message.(Summarizer); ok {
+		e.Message = summarizer.Summarize()
+	}
 	switch subject := message.(type) {
 	case Subject:
 		subject.AddSubjects(&e.Subjects)

@@ -10,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -60,7 +61,27 @@ func (r *Recorder) RecordAdminEvent(event *admin.Event) error {
 		names = append(names, Truncate(name, MaxLabelSize))
 	}
 	slices.Sort(names)
-	return r.Record(splitRecord(record, slices.Compact(names), subjects.Serials)...)
+	serials := slices.Clone(subjects.Serials)
+	var blockRecords []*Record
+	for _, subject := range subjects.Blocks {
+		switch block := sequencerapi.SerialBlock(subject); {
+		case block.Validate() != nil: // The sequencer rejects it.
+		case block.Count() <= maxSubjectCount:
+			serials = slices.AppendSeq(serials, block.All())
+		default:
+			next := newContinuation(record)
+			next.NodeDetail.Block, blockRecords = &block, append(blockRecords, next)
+		}
+	}
+	return r.Record(append(splitRecord(record, slices.Compact(names), serials), blockRecords...)...)
+}
+
+// newContinuation returns a record of the same step as first, without its message and subjects.
+func newContinuation(first *Record) *Record {
+	return &Record{
+		Kind: first.Kind, Address: first.Address, Problem: first.Problem,
+		NodeDetail: &NodeDetail{Action: first.NodeDetail.Action, Operator: first.NodeDetail.Operator},
+	}
 }
 
 // splitRecord returns record with the first names and serials, and further records without its message for the others.
@@ -74,9 +95,6 @@ func splitRecord(record *Record, names []string, serials []mtc.Serial) []*Record
 		if len(names) == 0 && len(serials) == 0 {
 			return records
 		}
-		records = append(records, &Record{
-			Kind: record.Kind, Address: record.Address, Problem: record.Problem,
-			NodeDetail: &NodeDetail{Action: record.NodeDetail.Action, Operator: record.NodeDetail.Operator},
-		})
+		records = append(records, newContinuation(record))
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json/jsontext"
@@ -14,6 +15,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/validation"
+	"heliotrope.example/mtca/mtc"
 )
 
 // Entry is a Record as `mtca admin audit` prints it. docs/audit.md describes the members.
@@ -24,11 +26,17 @@ type Entry struct {
 	Account  string               `json:"account,omitempty"`
 	Order    string               `json:"order,omitempty"`
 	Names    []string             `json:"names,omitempty"`
+	CA       string               `json:"ca,omitempty"`
 	Serials  []string             `json:"serials,omitempty"`
 	Methods  []acme.ChallengeType `json:"methods,omitempty"`
 	Node     string               `json:"node,omitempty"`
 	Operator string               `json:"operator,omitempty"`
 	Action   string               `json:"action,omitempty"`
+
+	// The members of a sequencerapi.SerialBlock. The text form omits the data.
+	BlockStart string `json:"serial_block_start,omitempty"`
+	BlockCount int    `json:"serial_block_count,omitzero"`
+	BlockData  []byte `json:"serial_block_data,omitempty"`
 
 	Profile         string         `json:"profile,omitempty"`
 	Replaces        string         `json:"replaces,omitempty"`
@@ -48,8 +56,8 @@ type Entry struct {
 	ID          string                 `json:"id,omitempty"`
 }
 
-// Describe returns the entry of r, which shares no memory that VisitRecords reuses.
-func (r *Record) Describe() *Entry {
+// Describe returns the entry of r, which shares no memory that VisitRecords reuses. caIDs has the ID of each CA by index.
+func (r *Record) Describe(caIDs []mtc.TrustAnchorID) *Entry {
 	encodeID := base64.RawURLEncoding.EncodeToString
 	entry := &Entry{
 		Time: time.Unix(r.Time, 0).UTC(), Event: r.Kind.String(), Account: encodeID(r.Account), Order: encodeID(r.Order),
@@ -57,6 +65,11 @@ func (r *Record) Describe() *Entry {
 	}
 	if address, ok := netip.AddrFromSlice(r.Address); ok {
 		entry.Address = address.String()
+	}
+	if index := int(r.CANumber) - 1; index >= len(caIDs) { // The frontend has not reloaded since the CA was added.
+		entry.CA = fmt.Sprint("ca-", r.CANumber)
+	} else if index >= 0 {
+		entry.CA = caIDs[index].String()
 	}
 	for _, serial := range r.Serials {
 		entry.Serials = append(entry.Serials, serial.Format())
@@ -82,6 +95,9 @@ func (r *Record) Describe() *Entry {
 	}
 	if detail := r.NodeDetail; detail != nil {
 		entry.ID, entry.Node, entry.Operator, entry.Action = fmt.Sprintf("%016x", detail.ID), detail.Node, detail.Operator, detail.Action
+		if block := detail.Block; block != nil {
+			entry.BlockStart, entry.BlockCount, entry.BlockData = block.Start.Format(), block.Count(), bytes.Clone(block.Data)
+		}
 		if detail.Message != "" {
 			entry.Message = toJSON(detail.Message)
 		}
@@ -137,7 +153,7 @@ func (e *Entry) AppendLine(dst []byte) ([]byte, error) {
 			break
 		}
 		name := token.String()
-		if value, err = decoder.ReadValue(); name != "time" && name != "event" && name != "id" {
+		if value, err = decoder.ReadValue(); name != "time" && name != "event" && name != "id" && name != "serial_block_data" {
 			dst = appendPrintable(fmt.Appendf(dst, " %s=", name), string(value))
 		}
 	}

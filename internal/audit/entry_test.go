@@ -9,16 +9,18 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
 func TestTextOfARecord(t *testing.T) {
 	record := &Record{
 		Kind: KindRequestRefused, Time: 86400, Address: []byte{192, 0, 2, 1}, Names: []string{"a\n\x1b\u009b\u202e.test"},
-		Serials: []mtc.Serial{mtc.NewSerial(1, 2)}, NodeDetail: &NodeDetail{Node: "frontend-1", Action: "/a b=c", Message: "{\"a\":\n1}"},
+		Serials: []mtc.Serial{mtc.NewSerial(1, 2)}, CANumber: 2, NodeDetail: &NodeDetail{Node: "frontend-1", Action: "/a b=c", Message: "{\"a\":\n1}"},
 	}
-	expected := `1970-01-02T00:00:00Z request-refused address=192.0.2.1 names=["a\n\u001b\u009b\u202e.test"] serials=["1/2"] node=frontend-1 action="/a b=c" message={"a":1}`
-	if actual := record.Describe().String(); actual != expected {
+	expected := `1970-01-02T00:00:00Z request-refused address=192.0.2.1 names=["a\n\u001b\u009b\u202e.test"] ca=32473.3 serials=["1/2"] node=frontend-1 action="/a b=c" message={"a":1}`
+	caIDs := []mtc.TrustAnchorID{"", testutil.Must(mtc.ParseTrustAnchorID("32473.3"))}
+	if actual := record.Describe(caIDs).String(); actual != expected {
 		t.Errorf("the text is\n%s\nexpected\n%s", actual, expected)
 	}
 }
@@ -35,10 +37,10 @@ func FuzzRecordIsOnePrintableLine(f *testing.F) {
 			if record.Time = 0; record.IssuanceDetail != nil { // JSON has only the years to 9999.
 				record.IssuanceDetail.NotAfter = 0
 			}
-			if line, err := record.Describe().AppendJSON(nil); err != nil || !jsontext.Value(line).IsValid() || bytes.Count(line, []byte("\n")) != 1 {
+			if line, err := record.Describe(nil).AppendJSON(nil); err != nil || !jsontext.Value(line).IsValid() || bytes.Count(line, []byte("\n")) != 1 {
 				t.Errorf("the JSON is %q, with the error %v", line, err)
 			}
-			line, err := record.Describe().AppendLine(nil)
+			line, err := record.Describe(nil).AppendLine(nil)
 			if err != nil || strings.ContainsFunc(string(line[:len(line)-1]), func(character rune) bool { return !unicode.IsPrint(character) }) {
 				t.Errorf("the text is %q, with the error %v", line, err)
 			}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -36,6 +37,7 @@ const (
 	domainOrder
 	domainSerial
 	domainRange // has one key, for all records with a range of serial numbers
+	domainSerialBlock
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -54,6 +56,10 @@ func (h *keyHasher) hashOrder(order []byte) uint32 {
 
 func (h *keyHasher) hashSerial(serial mtc.Serial) uint32 {
 	return hashKey(h, domainSerial, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(serial)>>serialShift))
+}
+
+func (h *keyHasher) hashSerialBlock(serial mtc.Serial) uint32 {
+	return hashKey(h, domainSerialBlock, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(sequencerapi.GetBlockStart(serial))))
 }
 
 // visitSuffixes calls visit with the indexed suffixes of name, shortest first. A name of one label has none.
@@ -79,7 +85,7 @@ func (q *Query) listKeys() []uint32 {
 	visitSuffixes(cmp.Or(q.Name, q.Domain), func(suffix string) { name = suffix })
 	switch h := new(keyHasher); {
 	case q.Serial != 0:
-		return []uint32{h.hashSerial(q.Serial), hashKey(h, domainRange, "")}
+		return []uint32{h.hashSerial(q.Serial), hashKey(h, domainRange, ""), h.hashSerialBlock(q.Serial)}
 	case len(q.Order) > 0:
 		return []uint32{h.hashOrder(q.Order)}
 	case name != "":
@@ -126,6 +132,9 @@ func (x *openIndex) addRecord(record *Record, block uint32) {
 	}
 	if len(record.Order) > 0 {
 		x.addEntry(indexEntry{x.hasher.hashOrder(record.Order), block})
+	}
+	if record.hasBlock() {
+		x.addEntry(indexEntry{x.hasher.hashSerialBlock(record.NodeDetail.Block.Start), block})
 	}
 	if record.hasRange() {
 		x.addEntry(indexEntry{hashKey(&x.hasher, domainRange, ""), block})

@@ -3,6 +3,7 @@ package audit
 import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -25,7 +26,9 @@ type Record struct {
 	Order   []byte `msg:",zerocopy"`
 	Names   []string
 	Serials []mtc.Serial
-	Methods MethodSet
+	// CANumber is 1 plus the index of the CA that the record concerns, or 0 for none. Each CA has its own serial numbers.
+	CANumber uint8
+	Methods  MethodSet
 	// Evidence is empty, or as package validation encodes it.
 	Evidence []byte `msg:",zerocopy"`
 	Problem  *acme.Problem
@@ -80,6 +83,8 @@ type NodeDetail struct {
 	Message string
 	// The record also concerns the serial numbers in [RangeStart, RangeEnd).
 	RangeStart, RangeEnd mtc.Serial
+	// Block, if not nil, has further serial numbers, which would be too many for Record.Serials.
+	Block *sequencerapi.SerialBlock
 }
 
 // segment describes one segment of a Trail. That of the open segment is zero.
@@ -90,11 +95,12 @@ type segment struct {
 
 // Query selects the records that match all of its fields that are not zero.
 type Query struct {
-	Name    string     `json:"name,omitempty"`
-	Account []byte     `json:"account,omitempty"`
-	Order   []byte     `json:"order,omitempty"`
-	Serial  mtc.Serial `json:"serial,omitzero"`
-	Kinds   []Kind     `json:"kinds,omitempty"`
+	Name     string     `json:"name,omitempty"`
+	Account  []byte     `json:"account,omitempty"`
+	Order    []byte     `json:"order,omitempty"`
+	Serial   mtc.Serial `json:"serial,omitzero"`
+	CANumber uint8      `json:"ca_number,omitzero"`
+	Kinds    []Kind     `json:"kinds,omitempty"`
 	// Domain matches itself and all names below it.
 	Domain string `json:"domain,omitempty"`
 	// Methods matches a record with any of them.

@@ -5,6 +5,7 @@ package audit
 import (
 	"github.com/tinylib/msgp/msgp"
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -537,8 +538,8 @@ func (z *IssuanceDetail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeDetail) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendString(o, z.Node)
 	o = msgp.AppendString(o, z.Action)
@@ -546,6 +547,15 @@ func (z *NodeDetail) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Message)
 	o = msgp.AppendUint64(o, uint64(z.RangeStart))
 	o = msgp.AppendUint64(o, uint64(z.RangeEnd))
+	if z.Block == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Block.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+	}
 	return
 }
 
@@ -622,6 +632,25 @@ func (z *NodeDetail) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Block = nil
+		} else {
+			if z.Block == nil {
+				z.Block = new(sequencerapi.SerialBlock)
+			}
+			bts, err = z.Block.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -637,6 +666,11 @@ func (z *NodeDetail) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeDetail) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Node) + msgp.StringPrefixSize + len(z.Action) + msgp.StringPrefixSize + len(z.Operator) + msgp.StringPrefixSize + len(z.Message) + msgp.Uint64Size + msgp.Uint64Size
+	if z.Block == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Block.Msgsize()
+	}
 	return
 }
 
@@ -871,12 +905,13 @@ func (z *Page) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Account)
 	o = msgp.AppendBytes(o, z.Order)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
+	o = msgp.AppendUint8(o, z.CANumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Kinds)))
 	for za0001 := range z.Kinds {
 		o = msgp.AppendUint8(o, uint8(z.Kinds[za0001]))
@@ -963,6 +998,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.Serial = mtc.Serial(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CANumber, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CANumber")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1078,15 +1121,15 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Account) + msgp.BytesPrefixSize + len(z.Order) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Kinds) * (msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Network) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Account) + msgp.BytesPrefixSize + len(z.Order) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Kinds) * (msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Network) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBytes(o, z.Address)
@@ -1100,6 +1143,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Serials {
 		o = msgp.AppendUint64(o, uint64(z.Serials[za0002]))
 	}
+	o = msgp.AppendUint8(o, z.CANumber)
 	o = msgp.AppendUint8(o, uint8(z.Methods))
 	o = msgp.AppendBytes(o, z.Evidence)
 	if z.Problem == nil {
@@ -1298,6 +1342,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CANumber, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CANumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
 			var zb0009 uint8
 			zb0009, bts, err = msgp.ReadUint8Bytes(bts)
@@ -1483,11 +1535,11 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Address) + msgp.BytesPrefixSize + len(z.Account) + msgp.BytesPrefixSize + len(z.Order) + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint8Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Address) + msgp.BytesPrefixSize + len(z.Account) + msgp.BytesPrefixSize + len(z.Order) + msgp.ArrayHeaderSize
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Evidence)
+	s += msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Evidence)
 	if z.Problem == nil {
 		s += msgp.NilSize
 	} else {

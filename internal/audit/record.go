@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/mtc"
 )
 
 // Kind is the type of an event. Records store these numbers. Within one second they are also the order of display.
@@ -32,10 +33,11 @@ const (
 	KindRevocationRequested
 	KindCertificateRevoked
 	KindRequestRefused
-	KindRefusalsOmitted
+	KindRecordsOmitted
 	KindAdminDenied
 	KindCRLsSigned
 	KindPeerRejected
+	KindNamesResumed
 )
 
 // The kinds of TrailOperations.
@@ -55,10 +57,10 @@ var kindNames = map[Kind]string{
 	KindValidationSucceeded: "validation-succeeded", KindValidationFailed: "validation-failed",
 	KindAuthorizationDeactivated: "authorization-deactivated", KindCAAUndecided: "caa-undecided", KindIssuanceRefused: "issuance-refused",
 	KindCertificateIssued: "certificate-issued", KindRevocationRequested: "revocation-requested", KindCertificateRevoked: "certificate-revoked",
-	KindRequestRefused: "request-refused", KindRefusalsOmitted: "refusals-omitted", KindAdminDenied: "admin-denied", KindCRLsSigned: "crls-signed",
+	KindRequestRefused: "request-refused", KindRecordsOmitted: "records-omitted", KindAdminDenied: "admin-denied", KindCRLsSigned: "crls-signed",
 	KindNodeStarted: "node-started", KindAdminStarted: "admin-started", KindConfigurationReloaded: "configuration-reloaded",
 	KindAdminFinished: "admin-finished", KindNodeStopped: "node-stopped", KindTokenFailed: "token-failed", KindTokenConnected: "token-connected",
-	KindPeerRejected: "peer-rejected",
+	KindPeerRejected: "peer-rejected", KindNamesResumed: "names-resumed",
 }
 
 func (k Kind) String() string {
@@ -115,6 +117,9 @@ func (s MethodSet) ListMethods() (listed []acme.ChallengeType) {
 	return listed
 }
 
+// EncodeCAIndex returns the value of Record.CANumber.
+func EncodeCAIndex(index int) uint8 { return uint8(index + 1) }
+
 // EncodeAddress returns the value of Record.Address.
 func EncodeAddress(address netip.Addr) []byte { return address.Unmap().AsSlice() }
 
@@ -153,15 +158,22 @@ func (r *Record) hasRange() bool {
 	return r.NodeDetail != nil && r.NodeDetail.RangeStart < r.NodeDetail.RangeEnd
 }
 
+func (r *Record) hasBlock() bool { return r.NodeDetail != nil && r.NodeDetail.Block != nil }
+
+func (r *Record) containsSerial(serial mtc.Serial) bool {
+	return slices.Contains(r.Serials, serial) || r.hasRange() && r.NodeDetail.RangeStart <= serial && serial < r.NodeDetail.RangeEnd ||
+		r.hasBlock() && r.NodeDetail.Block.Contains(serial)
+}
+
 // Matches reports whether q selects r.
 func (q *Query) Matches(r *Record) bool {
 	return q.overlaps(r.Time, r.Time) && (len(q.Kinds) == 0 || slices.Contains(q.Kinds, r.Kind)) &&
-		(q.Name == "" || slices.Contains(r.Names, q.Name)) &&
+		(q.CANumber == 0 || q.CANumber == r.CANumber) && (q.Name == "" || slices.Contains(r.Names, q.Name)) &&
 		(q.Domain == "" || slices.ContainsFunc(r.Names, q.containsName)) && (q.Methods == 0 || q.Methods&r.Methods != 0) &&
 		(len(q.Network) == 0 || q.containsAddress(r.Address)) &&
 		(len(q.Account) == 0 || bytes.Equal(q.Account, r.Account)) &&
 		(len(q.Order) == 0 || bytes.Equal(q.Order, r.Order)) &&
-		(q.Serial == 0 || slices.Contains(r.Serials, q.Serial) || r.hasRange() && r.NodeDetail.RangeStart <= q.Serial && q.Serial < r.NodeDetail.RangeEnd)
+		(q.Serial == 0 || r.containsSerial(q.Serial))
 }
 
 func (q *Query) containsName(name string) bool {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ const (
 	// maxAppendSize is the size after which a request gets no further record.
 	maxAppendSize = 256 << 10
 
-	// The bytes of refusals that a node records for one network, and for all.
+	// The bytes of refusals and other repeatable events that a node records for one network, and for all.
 	networkBytesPerSecond, networkBurstBytes = 64, 1 << 20
 	totalBytesPerSecond, totalBurstBytes     = 4 << 10, 16 << 20
 	// Beyond them, each summaryInterval has one record for each of maxSummaryCount networks, and one for the others.
@@ -43,6 +44,8 @@ const (
 // RecorderConfig configures a Recorder.
 type RecorderConfig struct {
 	Node string
+	// CANumber is that of all records of a sequencer replica, and 0 on other nodes.
+	CANumber uint8
 	// ListShards returns the shards that accept records. If it is nil, records go only to Logger.
 	ListShards func() []rpc.Caller
 	// FirstShard is the index in ListShards that is tried first.
@@ -84,7 +87,7 @@ func NewRecorder(config RecorderConfig) (*Recorder, error) {
 	}
 	factory := promauto.With(config.Registerer)
 	r.omittedTotal = factory.NewCounter(prometheus.CounterOpts{
-		Name: "mtca_audit_omitted_refusals_total", Help: "Refused requests that the audit trail counts but does not describe.",
+		Name: "mtca_audit_omitted_records_total", Help: "Repeatable requests that the audit trail counts but does not describe.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mtca_audit_spooled_files", Help: "Files of audit records that only this node's disk holds."},
 		func() float64 { return float64(r.spool.fileCount.Load()) })
@@ -122,8 +125,7 @@ func (r *Recorder) Spool(records ...*Record) error { return r.store(r.encode(rec
 func (r *Recorder) StartRefusal(address netip.Addr, record *Record) <-chan struct{} {
 	record.Address = EncodeAddress(address)
 	encoded, done := r.encode([]*Record{record}), make(chan struct{})
-	if r.spool.fileCount.Load() >= maxSpooledCount || !r.networkBudget.Take(admission.IdentifyAddress(address).Network, len(encoded)) ||
-		!r.totalBudget.AllowN(time.Now(), len(encoded)) || !r.refusalSlots.TryAcquire(1) {
+	if !r.takeBytes(address, len(encoded)) || !r.refusalSlots.TryAcquire(1) {
 		r.countOmission(address)
 		close(done)
 		return done
@@ -136,6 +138,21 @@ func (r *Recorder) StartRefusal(address netip.Addr, record *Record) <-chan struc
 		}
 	}()
 	return done
+}
+
+// AdmitRecord reports whether the budgets allow a record of size bytes for an event that the client at address can repeat
+// without limit. Otherwise it counts the event.
+func (r *Recorder) AdmitRecord(address netip.Addr, size int) bool {
+	isAdmitted := r.takeBytes(address, size)
+	if !isAdmitted {
+		r.countOmission(address)
+	}
+	return isAdmitted
+}
+
+func (r *Recorder) takeBytes(address netip.Addr, size int) bool {
+	return r.spool.fileCount.Load() < maxSpooledCount && r.networkBudget.Take(admission.IdentifyAddress(address).Network, size) &&
+		r.totalBudget.AllowN(time.Now(), size)
 }
 
 func (r *Recorder) countOmission(address netip.Addr) {
@@ -158,6 +175,7 @@ func (r *Recorder) encode(records []*Record) (encoded []byte) {
 			record.NodeDetail = new(NodeDetail)
 		}
 		record.Time, record.NodeDetail.ID, record.NodeDetail.Node = r.config.Now().Unix(), rand.Uint64(), r.config.Node
+		record.CANumber = cmp.Or(record.CANumber, r.config.CANumber)
 		encoded, _ = record.MarshalMsg(encoded) // A Record has no field whose encoding can fail.
 	}
 	return encoded
@@ -165,7 +183,7 @@ func (r *Recorder) encode(records []*Record) (encoded []byte) {
 
 func (r *Recorder) store(encoded []byte, timeout time.Duration) error {
 	if r.config.ListShards == nil {
-		return VisitRecords(encoded, func(record *Record, _ []byte) { r.config.Logger.Info("audit record", "record", record.Describe()) })
+		return VisitRecords(encoded, func(record *Record, _ []byte) { r.config.Logger.Info("audit record", "record", record.Describe(nil)) })
 	}
 	if timeout > 0 && r.send(context.Background(), encoded, timeout) == nil {
 		return nil
@@ -253,7 +271,7 @@ func (r *Recorder) summarize() {
 	var records []*Record
 	for _, omitted := range r.omitted {
 		records = append(records, &Record{
-			Kind: KindRefusalsOmitted, Address: omitted.address, NodeDetail: &NodeDetail{Message: fmt.Sprintf(`{"count":%d}`, omitted.count)},
+			Kind: KindRecordsOmitted, Address: omitted.address, NodeDetail: &NodeDetail{Message: fmt.Sprintf(`{"count":%d}`, omitted.count)},
 		})
 	}
 	clear(r.omitted)
@@ -262,6 +280,6 @@ func (r *Recorder) summarize() {
 		return
 	}
 	if err := r.Spool(records...); err != nil {
-		r.config.Logger.Error("storing the counts of omitted refusals failed", "error", err)
+		r.config.Logger.Error("storing the counts of omitted audit records failed", "error", err)
 	}
 }

@@ -25,6 +25,7 @@ type fakeShard struct {
 	isDown  bool
 	entries []*Entry
 	size    int
+	encoded []byte
 }
 
 func (s *fakeShard) Send(_ uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
@@ -35,8 +36,9 @@ func (s *fakeShard) Send(_ uint16, request []byte, timeout time.Duration, done f
 		return
 	}
 	s.size += len(request)
-	done(rpc.Encode(&rpc.Empty{}), VisitRecords(testutil.Must(rpc.Decode[AppendRequest](request)).Records, func(record *Record, _ []byte) {
-		s.entries = append(s.entries, record.Describe())
+	done(rpc.Encode(&rpc.Empty{}), VisitRecords(testutil.Must(rpc.Decode[AppendRequest](request)).Records, func(record *Record, encoded []byte) {
+		s.encoded = append(s.encoded, encoded...)
+		s.entries = append(s.entries, record.Describe(nil))
 	}))
 }
 
@@ -99,7 +101,7 @@ func TestRefusalsAreBoundedAndCounted(t *testing.T) {
 		var totalCount int
 		for _, entry := range shard.entries {
 			omittedCount := 1
-			if entry.Event == "refusals-omitted" {
+			if entry.Event == "records-omitted" {
 				testutil.Must(fmt.Sscanf(string(entry.Message), `{"count":%d}`, &omittedCount))
 			}
 			totalCount += omittedCount

@@ -12,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
@@ -176,5 +178,35 @@ func TestFullSegmentIsEqualOnAReplicaThatRestarted(t *testing.T) {
 	}
 	if !bytes.Equal(states[0], states[1]) {
 		t.Error("the keys and values differ")
+	}
+}
+
+func TestSerialNumberFindsOnlyTheSetsThatContainIt(t *testing.T) {
+	f, shard, first := newTestTrail(t), new(fakeShard), mtc.NewSerial(1, 0)
+	event := &admin.Event{Stage: admin.StageStarted, Subjects: admin.Subjects{Blocks: []admin.SerialBlock{{Start: 1, Data: []byte{1}}}}}
+	counts := []int{3, 2 * maxSubjectCount, 100_000} // stored as serial numbers, as offsets and as a bitmap
+	for index, count := range counts {
+		block := sequencerapi.SerialBlock{Start: first + mtc.Serial(index*sequencerapi.BlockLength)}
+		for offset := range count {
+			block.Append(block.Start + mtc.Serial(2*offset))
+		}
+		event.Subjects.Blocks = append(event.Subjects.Blocks, admin.SerialBlock(block))
+	}
+	recorder, stop := startRecorder(t, t.TempDir(), shard)
+	defer stop()
+	testutil.RequireNoError(t, recorder.RecordAdminEvent(event))
+	f.update(func() {
+		testutil.RequireNoError(t, VisitRecords(shard.encoded, func(record *Record, _ []byte) { f.trail.Append(f.buffer, record) }))
+	})
+	for range 2 {
+		for index, count := range counts {
+			last := first + mtc.Serial(index*sequencerapi.BlockLength+2*(count-1))
+			for serial, isMember := range map[mtc.Serial]bool{last: true, last - 1: false, last + 2: false} {
+				if isFound := len(f.findRecords(Query{Serial: serial})) > 0; isFound != isMember {
+					t.Errorf("%s in a set of %d: found is %t, expected %t", serial.Describe(), count, isFound, isMember)
+				}
+			}
+		}
+		f.closeSegment()
 	}
 }

@@ -241,10 +241,7 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
 			return nil, newConcurrentRestrictionProblem()
 		}
-		if err := f.checkAccountChangeLimit(&next); err != nil {
-			return nil, err
-		}
-		next.ClientAddress = audit.EncodeAddress(e.Address)
+		f.requestAccountRecord(e, &next)
 		updateID := rand.Uint64()
 		if next.Thumbprint != current.Thumbprint {
 			updateID = deriveKeyChangeID(current.Version, current.PublicKeyInfo, next.PublicKeyInfo)

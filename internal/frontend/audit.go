@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -19,7 +21,7 @@ import (
 const (
 	// maxRecordedPayloadSize holds a CSR with an RSA key of 4,096 bits and dozens of names.
 	maxRecordedPayloadSize = 4 << 10
-	// Each change of an account leaves a record, so a frontend accepts accountChangeBurst at once, and then one per interval.
+	// A frontend records accountChangeBurst changes of an account, and then one per interval, whatever other clients do.
 	accountChangeInterval, accountChangeBurst = 10 * time.Minute, 100
 	auditTimeout                              = 10 * time.Second
 )
@@ -50,11 +52,12 @@ type auditSubject struct {
 	order       *shardapi.OrderID
 	identifiers []acme.Identifier
 	serial      mtc.Serial
+	caIndex     int // of the issuer of serial
 }
 
 func (r *issuanceRecord) getAuditSubject() auditSubject {
 	identifiers, _ := shardapi.ListEntryIdentifiers(r.Encoded) // The serial number identifies the certificate without them.
-	subject := auditSubject{identifiers: identifiers, serial: r.Serial}
+	subject := auditSubject{identifiers: identifiers, serial: r.Serial, caIndex: r.issuer.index}
 	if r.Issuance != nil {
 		subject.order = &r.Issuance.Order
 	}
@@ -77,6 +80,7 @@ func (e *exchange) newAuditRecord(kind audit.Kind) *audit.Record {
 	}
 	if e.subject.serial != 0 {
 		record.Serials = []mtc.Serial{e.subject.serial}
+		record.CANumber = audit.EncodeCAIndex(e.subject.caIndex)
 	}
 	return record
 }
@@ -95,31 +99,72 @@ func (f *Frontend) recordUndecided(
 	}
 }
 
-// recordRevocation records the step kind of an authorized request.
-func (f *Frontend) recordRevocation(e *exchange, kind audit.Kind, reason int, blocksKey bool) error {
+// newRevocationRecord describes the step kind of an authorized request.
+func (e *exchange) newRevocationRecord(kind audit.Kind, reason int, blocksKey bool) *audit.Record {
 	record, signer := e.newAuditRecord(kind), "account"
 	if e.account == nil {
 		signer = "certificate key"
 	}
 	record.NodeDetail.Message = fmt.Sprintf(`{"reason":%d,"blocks_key":%t,"signed_by":%q}`, reason, blocksKey, signer)
-	return f.config.Recorder.RecordInRequest(record)
+	return record
 }
 
-// checkAccountChangeLimit counts the change of an account to next. It accepts every deactivation.
-func (f *Frontend) checkAccountChangeLimit(next *shardapi.Account) error {
-	if next.Deactivated || f.accountChanges.Take(identifyAccount(next.ID), 1) {
+// recordRevocationRequest must precede the revocation, so that no crash leaves a revocation without a record. A client can
+// repeat the request for a revoked certificate without limit, so that record needs the recorder's budgets.
+func (f *Frontend) recordRevocationRequest(e *exchange, isRevoked bool, reason int, blocksKey bool) error {
+	record := e.newRevocationRecord(audit.KindRevocationRequested, reason, blocksKey)
+	if isRevoked && !f.config.Recorder.AdmitRecord(e.Address, record.Msgsize()) {
 		return nil
 	}
-	problem := acme.NewProblem(acme.RateLimited, "too many changes of this account: the limit is %d, and then one per %v", accountChangeBurst, accountChangeInterval)
-	problem.RetryAfterSeconds = int(accountChangeInterval.Seconds())
-	return problem
+	if err := f.config.Recorder.RecordInRequest(record); err != nil {
+		return fmt.Errorf("%w: the audit trail cannot record the revocation: %w", rpc.ErrUnavailable, err)
+	}
+	return nil
+}
+
+// startRevocationRecord records the outcome of a revocation, and returns a function that waits for that.
+func (f *Frontend) startRevocationRecord(e *exchange, reason int, blocksKey bool) (wait func()) {
+	record := e.newRevocationRecord(audit.KindCertificateRevoked, reason, blocksKey)
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := f.config.Recorder.RecordInRequest(record); err != nil {
+			f.config.Logger.Error("storing the audit record of a revocation failed", "serial", record.Serials[0].Format(), "error", err)
+		}
+	})
+	return group.Wait
+}
+
+// recordResumption records the use of the resume link for name. The record omits the path, which has the link's secret.
+func (f *Frontend) recordResumption(e *exchange, id shardapi.AccountID, name string) {
+	record := &audit.Record{Kind: audit.KindNamesResumed, Address: audit.EncodeAddress(e.Address), Account: id[:], Names: []string{name}}
+	if err := f.config.Recorder.RecordInRequest(record); err != nil {
+		f.config.Logger.Error("storing the audit record of a resumption failed", "account", id.String(), "error", err)
+	}
+}
+
+// requestAccountRecord sets next.ClientAddress, which makes the shard record the change. Changes have no rate limit, so
+// those beyond the account's budget and the recorder's are only counted. A deactivation is always recorded.
+func (f *Frontend) requestAccountRecord(e *exchange, next *shardapi.Account) {
+	next.ClientAddress = nil
+	if next.Deactivated || f.accountChanges.Take(identifyAccount(next.ID), 1) || f.config.Recorder.AdmitRecord(e.Address, next.Msgsize()) {
+		next.ClientAddress = audit.EncodeAddress(e.Address)
+	}
 }
 
 // The operations of `mtca admin audit`. Shards are numbered from 0.
 const (
-	CountShards admin.Operation[admin.Empty, uint16]      = "count-shards"
-	FindAudit   admin.Operation[AuditRequest, audit.Page] = "audit"
+	GetAuditScope admin.Operation[admin.Empty, AuditScope]  = "audit-scope"
+	FindAudit     admin.Operation[AuditRequest, audit.Page] = "audit"
 )
+
+// AuditScope describes the parts of the cluster that records refer to.
+type AuditScope struct {
+	ShardCount uint16 `json:"shard_count"`
+	// CAIDs has the ID of each CA by index.
+	CAIDs []mtc.TrustAnchorID `json:"ca_ids"`
+	// HasSeveralIssuers means that a serial number alone does not identify a certificate.
+	HasSeveralIssuers bool `json:"has_several_issuers"`
+}
 
 // AuditRequest asks one shard for a page.
 type AuditRequest struct {
@@ -128,8 +173,13 @@ type AuditRequest struct {
 }
 
 func (f *Frontend) registerAuditOperations(server *admin.Server) {
-	CountShards.HandleQuery(server, func(context.Context, *admin.Empty) (*uint16, error) {
-		return new(uint16(len(f.settings.Load().Shards))), nil
+	GetAuditScope.HandleQuery(server, func(context.Context, *admin.Empty) (*AuditScope, error) {
+		settings := f.settings.Load()
+		scope := &AuditScope{ShardCount: uint16(len(settings.Shards)), HasSeveralIssuers: settings.hasSeveralIssuers()}
+		for _, ca := range settings.CAs {
+			scope.CAIDs = append(scope.CAIDs, ca.ID)
+		}
+		return scope, nil
 	})
 	FindAudit.HandleQuery(server, func(_ context.Context, request *AuditRequest) (*audit.Page, error) {
 		shard := f.getShard(request.Shard)

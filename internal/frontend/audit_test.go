@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +19,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/audit"
+	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
@@ -28,6 +32,10 @@ type logChannel chan string
 func (c logChannel) Write(line []byte) (int, error) {
 	c <- string(line)
 	return len(line), nil
+}
+
+func newLoggingRecorder(t *testing.T, log logChannel) *audit.Recorder {
+	return testutil.Must(audit.NewRecorder(audit.RecorderConfig{SpoolDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.NewTextHandler(log, nil))}))
 }
 
 // auditFixture is a frontend whose audit records go to log.
@@ -49,9 +57,7 @@ func newAuditFixture(t *testing.T) *auditFixture {
 	}
 	f.owner.URL = frontend.urls.formatAccount(pathAccount, shardapi.AccountID{})
 	f.impostor.URL = f.owner.URL
-	frontend.config.Recorder = testutil.Must(audit.NewRecorder(audit.RecorderConfig{
-		SpoolDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.NewTextHandler(f.log, nil)),
-	}))
+	frontend.config.Recorder = newLoggingRecorder(t, f.log)
 	return f
 }
 
@@ -77,13 +83,65 @@ func TestRefusalNamesOnlyAnAccountThatSignedIt(t *testing.T) {
 	}
 }
 
-func TestAccountChangesAreLimitedButDeactivationIsNot(t *testing.T) {
-	f := newAuditFixture(t)
-	for i := range accountChangeBurst {
-		f.post(f.owner, f.owner.URL, fmt.Sprintf(`{"contact":["mailto:%d@a.test"]}`, i), http.StatusOK)
+// listRecords returns the records of kind on the first shard.
+func (n *testNode) listRecords(kind audit.Kind) (entries []*audit.Entry) {
+	n.t.Helper()
+	for next := new(audit.Cursor); next != nil; {
+		page := testutil.Must(audit.Find.Call(n.getShard(0), &audit.FindRequest{Query: audit.Query{Kinds: []audit.Kind{kind}}, Start: *next}, time.Minute))
+		testutil.RequireNoError(n.t, audit.VisitRecords(page.Records, func(record *audit.Record, _ []byte) { entries = append(entries, record.Describe(nil)) }))
+		next = page.Next
 	}
-	f.post(f.owner, f.owner.URL, `{"contact":["mailto:last@a.test"]}`, http.StatusTooManyRequests)
-	f.post(f.owner, f.owner.URL, `{"status":"deactivated"}`, http.StatusOK)
+	return entries
+}
+
+// startAuditedNode returns a frontend that sends its records to its shard, and whose client has no budget left if isExhausted.
+func startAuditedNode(t *testing.T, isExhausted bool) *testNode {
+	node, _ := startNodes(t, 1)
+	node.config.Recorder = testutil.Must(audit.NewRecorder(audit.RecorderConfig{
+		SpoolDirectory: t.TempDir(), Now: time.Now, Logger: node.config.Logger, ListShards: func() []rpc.Caller { return []rpc.Caller{node.getShard(0)} },
+	}))
+	for isExhausted && node.config.Recorder.AdmitRecord(netip.IPv6Loopback(), 64) {
+	}
+	return node
+}
+
+func TestAccountChangesBeyondTheBudgetsSucceedWithoutRecords(t *testing.T) {
+	const changeCount = 5
+	for isExhausted, expectedCount := range map[bool]int{false: changeCount, true: 2} {
+		t.Run(fmt.Sprint("exhausted=", isExhausted), func(t *testing.T) {
+			node := startAuditedNode(t, isExhausted)
+			node.accountChanges = audit.NewBudget(time.Hour, 2)
+			owner, request := node.registerAccount(generateKey()), acme.AccountRequest{Contact: make([]string, maxContactCount)}
+			for i := range changeCount {
+				for j := range request.Contact { // The budget of a network regains the size of these contacts in 40 s.
+					request.Contact[j] = fmt.Sprintf("mailto:%d-%d@%stest", i, j, strings.Repeat("label.", 40))
+				}
+				testutil.RequireNoError(t, node.post(owner, owner.URL, request, nil))
+			}
+			testutil.RequireNoError(t, node.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil))
+			updateCount, deactivations := len(node.listRecords(audit.KindAccountUpdated)), node.listRecords(audit.KindAccountDeactivated)
+			if updateCount != expectedCount || len(deactivations) != 1 || !slices.Equal(deactivations[0].Contact, request.Contact) {
+				t.Errorf("the trail has %d updates and the deactivations %v, expected %d and one with the last contacts", updateCount, deactivations, expectedCount)
+			}
+		})
+	}
+}
+
+func TestOnlyTheRecordOfARepeatedRevocationRequestNeedsABudget(t *testing.T) {
+	node := startAuditedNode(t, true)
+	e := &exchange{Request: &httpsserver.Request{Address: netip.IPv6Loopback()}}
+	for i := range 100 {
+		e.subject.identifiers = append(e.subject.identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: fmt.Sprint(strings.Repeat("label.", 40), i, ".test")})
+	}
+	for _, isRevoked := range []bool{false, true, true} {
+		testutil.RequireNoError(t, node.recordRevocationRequest(e, isRevoked, 0, false))
+	}
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if count := len(node.listRecords(audit.KindRevocationRequested)); count != 1 {
+			return fmt.Errorf("the trail has %d requests, expected 1", count)
+		}
+		return nil
+	})
 }
 
 // undecidedValidator fails each check as if too few perspectives had responded.
@@ -101,5 +159,27 @@ func TestUndecidedValidationIsRecorded(t *testing.T) {
 	f.post(f.owner, f.frontend.urls.formatChallenge(id, acme.ChallengeHTTP01), "{}", http.StatusOK) // The challenge stays open.
 	if text := <-f.log; !strings.Contains(text, "validation-undecided address=::1") || !strings.Contains(text, "quorum=1/5") {
 		t.Errorf("the record is %q", text)
+	}
+}
+
+// undecidedCAAValidator fails each CAA check as if too few perspectives had responded.
+type undecidedCAAValidator struct{ acceptingValidator }
+
+func (undecidedCAAValidator) CheckCAA(ctx context.Context, _ string, _ []validation.CAAName) ([]byte, *acme.Problem) {
+	return undecidedValidator{}.Validate(ctx, validation.Request{})
+}
+
+func TestUndecidedCAACheckIsRecorded(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	log := make(logChannel, 100)
+	node.config.Validator, node.config.Recorder = undecidedCAAValidator{}, newLoggingRecorder(t, log)
+	owner := node.registerAccount(generateKey())
+	order := node.prepareOrder(owner, "a.test")
+	_ = node.finalize(owner, order, generateKey()) // The order stays open, with or without an error.
+	text := <-log
+	for _, expected := range []string{"caa-undecided address=::1", "order=" + path.Base(order.URL), "a.test", "quorum=1/5", "no quorum"} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the record is %q, expected it to contain %q", text, expected)
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
@@ -40,7 +39,7 @@ type EvidenceReport struct {
 func (f *Frontend) FetchEvidence(request *EvidenceRequest) (*EvidenceReport, error) {
 	settings, serial := f.settings.Load(), request.Serial
 	ca := settings.findIssuer(cmp.Or(request.CAID, settings.CAs[0].ID))
-	if request.CAID == "" && slices.ContainsFunc(settings.CAs[1:], func(other CA) bool { return other.isActive() || other.IsRetired }) {
+	if request.CAID == "" && settings.hasSeveralIssuers() {
 		return nil, errors.New("each CA of this cluster has its own serial numbers; name the issuer with --ca")
 	} else if ca == nil || !ca.isActive() && !ca.IsRetired {
 		return nil, fmt.Errorf("CA %v is neither active nor retired in this frontend's cluster file", request.CAID)

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -98,6 +99,11 @@ func (s *activeSettings) findIssuer(id mtc.TrustAnchorID) *issuer {
 		}
 	}
 	return nil
+}
+
+// hasSeveralIssuers reports whether a CA other than the first has been active.
+func (s *Settings) hasSeveralIssuers() bool {
+	return slices.ContainsFunc(s.CAs[1:], func(other CA) bool { return other.isActive() || other.IsRetired })
 }
 
 // findCertificateIssuer returns the active or retired CA with id, which a client has named as the issuer of certificateName.

@@ -168,6 +168,16 @@ func (f *Frontend) fetchFailingNames(request *NameSelection) (*FailingNameList, 
 	return result, selection, err
 }
 
+// AddSubjects implements admin.Subject.
+func (s *NameSelection) AddSubjects(subjects *admin.Subjects) { subjects.Account = s.Account }
+
+// AddSubjects implements admin.Subject.
+func (l *FailingNameList) AddSubjects(subjects *admin.Subjects) {
+	for _, failing := range l.Names {
+		subjects.Names = append(subjects.Names, failing.Name)
+	}
+}
+
 func (f *Frontend) registerPauseOperations(server *admin.Server) {
 	ListFailingNames.HandleQuery(server, func(_ context.Context, request *NameSelection) (*FailingNameList, error) {
 		list, _, err := f.fetchFailingNames(request)

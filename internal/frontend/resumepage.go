@@ -65,7 +65,7 @@ func (f *Frontend) serveResumePage(e *exchange) error {
 		if _, err := shardapi.DeleteStreaks.Call(shard, &shardapi.StreakSelection{Account: selection.Account}, e.getTimeout()); err != nil {
 			return err
 		}
-		f.config.Logger.Info("a subscriber has resumed its names", "account", selection.Account.String())
+		f.recordResumption(e, selection.Account, list.Streaks[0].Name)
 		content = resumePageResult
 	}
 	e.response.Status, e.response.ContentType, e.response.CacheControl = http.StatusOK, "text/html; charset=utf-8", "no-store"

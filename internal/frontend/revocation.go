@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/reader/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
@@ -49,8 +46,8 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	// Only a signature of the key proves that the requester has it. Otherwise anyone who replays a
 	// CSR could block the key of another subscriber.
 	blockKey := request.Reason == sequencerapi.ReasonKeyCompromise && e.account == nil
-	if err := f.recordRevocation(e, audit.KindRevocationRequested, request.Reason, blockKey); err != nil {
-		return fmt.Errorf("%w: the audit trail cannot record the revocation: %w", rpc.ErrUnavailable, err)
+	if err := f.recordRevocationRequest(e, record.Status.Revoked, request.Reason, blockKey); err != nil {
+		return err
 	}
 	routes := record.issuer.routes
 	reply, err := sequencerapi.Revoke.Call(&routes.Sequencer, &sequencerapi.RevokeRequest{
@@ -63,9 +60,8 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 		f.blockedKeys.add(record.Entry.PublicKeyInfoHash)
 	}
 	if !reply.AlreadyRevoked {
-		if err := f.recordRevocation(e, audit.KindCertificateRevoked, request.Reason, blockKey); err != nil {
-			f.config.Logger.Error("the audit trail lacks the outcome of a revocation", "serial", record.Serial.Format(), "error", err)
-		}
+		waitForRecord := f.startRevocationRecord(e, request.Reason, blockKey)
+		defer waitForRecord()
 	}
 	// Only a reader's copy outlasts a restore of the sequencer, and shows in the client's next request.
 	if _, err := readerapi.GetStatus.Call(&routes.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getTimeout()); err != nil {

@@ -27,6 +27,9 @@ func (n *node) startAudit() (stop func(), err error) {
 	if slices.Contains([]config.Role{config.RoleFrontend, config.RoleShard, config.RoleSequencer}, n.config.Role) {
 		settings.ListShards, settings.FirstShard = n.newShardLister(), n.config.Member.ShardIndex
 	}
+	if n.config.Role == config.RoleSequencer {
+		settings.CANumber = audit.EncodeCAIndex(n.config.Member.CAIndex)
+	}
 	if n.recorder, err = audit.NewRecorder(settings); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func (f *fixture) checkAudit(trail audit.TrailID, expected ...string) {
 	f.Helper()
 	var actual []string
 	testutil.RequireNoError(f, audit.VisitRecords(call(f, audit.Find, &audit.FindRequest{Trail: trail}).Records, func(record *audit.Record, _ []byte) {
-		actual = append(actual, fmt.Sprint(record.Kind, record.Names, record.Describe().Serials))
+		actual = append(actual, fmt.Sprint(record.Kind, record.Names, record.Describe(nil).Serials))
 	}))
 	if !slices.Equal(actual, expected) {
 		f.Fatalf("the audit trail has %q, expected %q", actual, expected)

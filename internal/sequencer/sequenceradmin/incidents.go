@@ -37,6 +37,16 @@ func (r SetBlockRequest) LogValue() slog.Value {
 	return slog.GroupValue(slog.Uint64("set", r.SetID), slog.Any("serials", &r.Serials))
 }
 
+// AddSubjects implements admin.Subject.
+func (r *SetBlockRequest) AddSubjects(subjects *admin.Subjects) {
+	subjects.Blocks = append(subjects.Blocks, admin.SerialBlock(r.Serials))
+}
+
+// Summarize implements admin.Summarizer.
+func (r *SetBlockRequest) Summarize() any {
+	return map[string]any{"set_id": r.SetID, "count": r.Serials.Count()}
+}
+
 // RevokeSetsRequest is a sequencerapi.RevokeSetsRequest whose data is not logged.
 type RevokeSetsRequest sequencerapi.RevokeSetsRequest
 
@@ -49,13 +59,26 @@ func (r RevokeSetsRequest) LogValue() slog.Value {
 	return slog.GroupValue(attributes...)
 }
 
+// AddSubjects implements admin.Subject.
+func (r *RevokeSetsRequest) AddSubjects(subjects *admin.Subjects) {
+	for _, revoked := range r.Sets {
+		subjects.Blocks = append(subjects.Blocks, admin.SerialBlock(revoked.Serials))
+	}
+}
+
+// Summarize implements admin.Summarizer.
+func (r *RevokeSetsRequest) Summarize() any {
+	var sets []map[string]int
+	for _, revoked := range r.Sets {
+		sets = append(sets, map[string]int{"reason": revoked.Reason, "count": revoked.Serials.Count()})
+	}
+	return map[string]any{"sets": sets}
+}
+
 // SerialList is ascending.
 type SerialList struct {
 	Serials []mtc.Serial `json:"serials"`
 }
-
-// LogValue implements slog.LogValuer.
-func (l SerialList) LogValue() slog.Value { return slog.GroupValue(slog.Int("count", len(l.Serials))) }
 
 // Selector selects the valid certificates that match Query, and each of the other fields that is not empty.
 type Selector struct {
@@ -81,17 +104,17 @@ func (s *Service) registerIncidents(server *admin.Server) {
 	AddSetBlock.Handle(server, func(_ context.Context, block *SetBlockRequest) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.AddSetBlock, (*sequencerapi.SetBlock)(block))
 	})
-	ListIncidents.Handle(server, func(context.Context, *admin.Empty) (*sequencerapi.IncidentList, error) {
+	ListIncidents.HandleQuery(server, func(context.Context, *admin.Empty) (*sequencerapi.IncidentList, error) {
 		return sequencerapi.ListIncidents.Call(s.Sequencer, &rpc.Empty{}, callTimeout)
 	})
 	RevokeSets.Handle(server, func(_ context.Context, request *RevokeSetsRequest) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.RevokeSets, (*sequencerapi.RevokeSetsRequest)(request))
 	})
-	RecordIncidentSample.Handle(server, func(_ context.Context, sample *sequencerapi.IncidentSample) (*admin.Empty, error) {
+	RecordIncidentSample.HandleQuery(server, func(_ context.Context, sample *sequencerapi.IncidentSample) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.RecordIncidentSample, sample)
 	})
-	SelectCertificates.Handle(server, s.selectCertificates)
-	CountByAccount.Handle(server, s.countByAccount)
+	SelectCertificates.HandleQuery(server, s.selectCertificates)
+	CountByAccount.HandleQuery(server, s.countByAccount)
 }
 
 // selectCertificates starts from the log, which has every certificate even after a shard has lost data.

@@ -56,8 +56,12 @@ type RenewalWindow struct {
 	SetSize        int             `json:"set_size,omitzero"`
 }
 
-// AddSubjects implements admin.Subject.
-func (w *RenewalWindow) AddSubjects(subjects *admin.Subjects) { subjects.Range = w.Serials }
+// AddSubjects implements admin.Subject. The certificates of an incident are the subjects of AddSetBlock.
+func (w *RenewalWindow) AddSubjects(subjects *admin.Subjects) {
+	if w.SetID == 0 {
+		subjects.Range = w.Serials
+	}
+}
 
 // NextLogRequest completes the log with LogNumber and continues with the next, unless that log is closed already.
 type NextLogRequest struct {

@@ -53,7 +53,7 @@ func (s *State) appendAuditRecords(batch *writebuffer.Buffer, now time.Time, req
 
 // auditAccount records a subscriber's change of previous, which is nil for a new account, and clears account.ClientAddress.
 func (s *State) auditAccount(batch *writebuffer.Buffer, now time.Time, previous, account *shardapi.Account) {
-	if len(account.ClientAddress) == 0 { // A suspension has the records of its admin operation.
+	if len(account.ClientAddress) == 0 { // The frontend has only counted it, or it is a command of an earlier format.
 		return
 	}
 	detail := audit.AccountDetail{Version: account.Version, Thumbprint: account.Thumbprint[:], Contact: account.Contact, TermsAgreed: account.TermsAgreed}
@@ -150,7 +150,7 @@ func (s *State) auditOutcomes(batch *writebuffer.Buffer, now time.Time, command 
 		record := &s.auditRecord
 		*record = audit.Record{
 			Kind: audit.KindCertificateIssued, Time: now.Unix(), Address: issuance.ClientAddress, Account: issuance.Account[:],
-			Order: issuance.Order[:], Serials: serials[:], Location: &location,
+			Order: issuance.Order[:], Serials: serials[:], CANumber: audit.EncodeCAIndex(shardapi.GetCAIndex(command.Epoch)), Location: &location,
 		}
 		if entry, err := mtc.ParseEntry(issuance.Entry); err == nil { // The frontend has linted it.
 			record.Names, _ = entry.SubjectAltNames()
