@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -24,7 +23,7 @@ func (s *Sequencer) encodeRun(run *sequencerapi.Run) ([]byte, error) {
 	for i := range run.Entries {
 		run.Entries[i].Deadline = computeDeadline(&run.Entries[i], now)
 	}
-	return rpc.Encode(&state.Command{Time: now, Run: run}), nil
+	return state.EncodeRunCommand(run, now), nil
 }
 
 // computeDeadline returns the latest time for the first signature over entry, or 0 to log a null entry instead.

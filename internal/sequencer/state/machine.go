@@ -47,6 +47,8 @@ type Machine struct {
 	// copiedEnd is the largest end of a snapshot whose entries the replica began to copy. While the state ends
 	// below it, the store may hold entries and batch records of a snapshot that was not installed. skipStore and applyReopening also raise it.
 	copiedEnd mtc.Serial
+	// runBuffer has the entries of a compressed run while that is applied.
+	runBuffer []byte
 
 	// The fields below mirror the state database.
 	summary
@@ -203,6 +205,8 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return m.rejectHalted(), nil
 	case c.Run != nil:
 		return runAppender{m}.applyRun(batch, c.Run, c.Time)
+	case len(c.CompressedRun) > 0:
+		return runAppender{m}.applyCompressedRun(batch, c.CompressedRun, c.Time)
 	case c.Seal != nil:
 		return m.applySeal(*c.Seal, c.Time)
 	case c.Certification != nil:

@@ -97,6 +97,27 @@ func TestReplicaWithAFlippedBitRejectsTheSeal(t *testing.T) {
 	}
 }
 
+func TestCompressedRunsHaveTheEffectOfPlainOnes(t *testing.T) {
+	plain, compressed := newTestMachine(t, vfs.NewMem(), "/"), newTestMachine(t, vfs.NewMem(), "/")
+	runs := []*sequencerapi.Run{newRun(t, 0, 300), newRun(t, 300, 1), newRun(t, 301, 0), newRun(t, 301, 100)}
+	for _, run := range runs {
+		plain.mustApply(t, Command{Run: run})
+		if _, err := compressed.applyEncoded(EncodeRunCommand(run, testTime)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	entries, err := compressed.getCurrentStore().Tiles.ReadEntries(0, 401) // Later runs have reused the buffer of the first.
+	if root := mtc.HashLeaves(tilestore.HashEntries(entries)); err != nil || root != plain.getCurrentLog().Root || compressed.MaxNotAfter == 0 {
+		t.Errorf("the entries have root %v and error %v, expected %v", root, err, plain.getCurrentLog().Root)
+	}
+	if size, plainSize := len(EncodeRunCommand(runs[0], testTime)), len(rpc.Encode(runs[0])); size > plainSize/2 {
+		t.Errorf("a run of %d bytes has a command of %d, expected at most half", plainSize, size)
+	}
+	if _, err := compressed.applyEncoded(rpc.Encode(&Command{CompressedRun: []byte{10, 0}})); err == nil {
+		t.Error("a truncated block was applied, expected an error")
+	}
+}
+
 func TestSealsOnlyGrow(t *testing.T) {
 	m := newTestMachine(t, vfs.NewMem(), "/")
 	m.mustApply(t, Command{Run: newRun(t, 0, 2)})
@@ -182,7 +203,7 @@ func BenchmarkApplyRun(b *testing.B) {
 	var sequence uint64
 	for b.Loop() {
 		for entries := range slices.Chunk(run.Entries, runEntries) {
-			encoded := rpc.Encode(&Command{Time: testTime, Run: &sequencerapi.Run{FirstSequence: sequence, Entries: entries}})
+			encoded := EncodeRunCommand(&sequencerapi.Run{FirstSequence: sequence, Entries: entries}, testTime)
 			sequence += runEntries
 			start := time.Now()
 			if _, err := m.applyEncoded(encoded); err != nil {

@@ -56,6 +56,8 @@ type Command struct {
 	SetBlock       *sequencerapi.SetBlock
 	RevokedSets    []sequencerapi.RevokedSet
 	IncidentSample *sequencerapi.IncidentSample
+	// CompressedRun stands for Run. It is the encoding of one as an S2 block.
+	CompressedRun []byte `msg:",zerocopy"`
 }
 
 // Seal is a checkpoint that the CA key may sign once it is committed (I1).

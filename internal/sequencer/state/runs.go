@@ -2,10 +2,12 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/s2"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -22,6 +24,23 @@ const (
 
 // runAppender applies the runs of shards to a machine.
 type runAppender struct{ *Machine }
+
+// EncodeRunCommand returns the command for run at the Unix time now. Its entries are most of what the group writes, sends and
+// archives, so they are compressed once for all of that (journal/compressed-runs.md).
+func EncodeRunCommand(run *sequencerapi.Run, now int64) []byte {
+	return rpc.Encode(&Command{Time: now, CompressedRun: s2.Encode(nil, rpc.Encode(run))})
+}
+
+func (m runAppender) applyCompressedRun(batch *pebble.Batch, compressed []byte, now int64) (_ any, err error) {
+	if m.runBuffer, err = s2.Decode(m.runBuffer[:cap(m.runBuffer)], compressed); err != nil {
+		return nil, fmt.Errorf("decompressing a run of %d bytes: %w", len(compressed), err)
+	}
+	run, err := rpc.Decode[sequencerapi.Run](m.runBuffer)
+	if err != nil {
+		return nil, err
+	}
+	return m.applyRun(batch, run, now)
+}
 
 // applyRun gives each sequence number of a shard exactly one index (I5).
 func (m runAppender) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64) (any, error) {
