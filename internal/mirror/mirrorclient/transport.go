@@ -89,15 +89,17 @@ type HTTPTransport struct {
 	prefix string
 	// Uploads have their own connection. Sharing those of the small requests would divide the uploads
 	// between them, and each would pass through TCP slow start (journal/sequencer-failover.md).
-	uploads, smallRequests *http.Transport
-	dialer                 hostdial.Dialer
-	path                   pathMonitor
+	// So has add-checkpoint. If it had to open one, the upload that follows it would arrive first, and the mirror would
+	// reject that and close its connection (journal/order-latency.md).
+	uploads, checkpoints, smallRequests *http.Transport
+	dialer                              hostdial.Dialer
+	path                                pathMonitor
 }
 
 // NewHTTPTransport returns a transport to an http or https URL prefix.
 func NewHTTPTransport(prefix string) *HTTPTransport {
 	t := &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), dialer: hostdial.Dialer{Timeout: connectTimeout}}
-	t.uploads, t.smallRequests = t.newConnectionPool(), t.newConnectionPool()
+	t.uploads, t.checkpoints, t.smallRequests = t.newConnectionPool(), t.newConnectionPool(), t.newConnectionPool()
 	return t
 }
 
@@ -114,7 +116,7 @@ func (t *HTTPTransport) newConnectionPool() *http.Transport {
 	return &http.Transport{
 		DialContext:         t.dial,
 		IdleConnTimeout:     idleTimeout,
-		MaxIdleConnsPerHost: 4, // for add-checkpoint, two sign-subtree requests and a probe
+		MaxIdleConnsPerHost: 4, // for the sign-subtree requests of overlapping rounds, and a probe
 		WriteBufferSize:     2 * streamBufferSize,
 	}
 }
@@ -137,7 +139,9 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	}
 
 	pool, stream := t.smallRequests, io.Reader(nil)
-	if request.WriteBody != nil {
+	if request.Path == mirrorapi.PathAddCheckpoint {
+		pool = t.checkpoints
+	} else if request.WriteBody != nil {
 		pool = t.uploads
 		var stop func()
 		stream, stop = startBodyStream(request.WriteBody, recordProgress, func() { timer.Reset(request.Timeout + request.ProcessingTime) })

@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -62,6 +63,25 @@ func TestBodyIsStreamed(t *testing.T) {
 	}})
 	if err != nil || string(response.Body) != "POST /prefix/path 1048577" {
 		t.Fatalf("response is %+v, error %v", response, err)
+	}
+}
+
+func TestAddCheckpointKeepsItsConnectionBesideOtherRequests(t *testing.T) {
+	isSigning, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	transport := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, mirrorapi.PathSignSubtree) {
+			close(isSigning)
+			<-release
+		}
+		fmt.Fprint(writer, request.RemoteAddr)
+	})
+	addCheckpoint := &mirrorclient.Request{Path: mirrorapi.PathAddCheckpoint, Body: []byte{1}, Timeout: time.Minute}
+	first := testutil.Must(send(transport, addCheckpoint))
+	transport.Send(&mirrorclient.Request{Path: mirrorapi.PathSignSubtree, Body: []byte{1}, Timeout: time.Minute}, func(*mirrorclient.Response, error) {})
+	<-isSigning
+	if second := testutil.Must(send(transport, addCheckpoint)); string(second.Body) != string(first.Body) {
+		t.Fatalf("the second add-checkpoint came from %s, expected %s", second.Body, first.Body)
 	}
 }
 
