@@ -84,6 +84,20 @@ outside the log. So the rounds alone cannot reach 0.3 s.
 Each of the first three saves about 20 us. Rounds of 800 entries would save another 40 us, 2% of a renewal, and add 40 ms to the median; `entriesPerRound` sets that. Overlap changes nothing on a local network.
 In the simulation, with mirrors 100 ms away, it gives at least 21 rounds in 3 s instead of 14.
 
+The same on an idle 32-core AMD EPYC, at 5,000 entries/s for 15 s. The variants ran at the same time, on 4 cores each, three times. Distant mirrors were behind [delayed IP packets](order-latency.md).
+
+| Mirrors | Variant | Median, ms | Sequencer | Mirrors | Readers |
+|---|---|---|---|---|---|
+| Local | **All changes** | 62, 60, 61 | 73, 70, 68 | 50, 43, 43 | 30, 27, 25 |
+| Local | No standby mirrors | 62, 62, 65 | 76, 75, 72 | 66, 60, 59 | 29, 28, 24 |
+| Local | Two subtrees | 65, 65, 62 | 80, 74, 74 | 58, 51, 50 | 32, 28, 24 |
+| Local | A run every 50 ms, not scheduled | 86, 77, 76 | 94, 90, 81 | 56, 48, 50 | 33, 31, 28 |
+| 80 ms away | **All changes** | 328, 323, 315 | 49, 43, 43 | 44, 36, 35 | 18, 16, 15 |
+| 80 ms away | No overlap | 440, 441, 425 | 42, 38, 37 | 36, 31, 30 | 16, 14, 13 |
+| 80 ms away | Slots that ignore the mirrors' time | 337, 341, 336 | 54, 51, 48 | 45, 38, 39 | 19, 17, 16 |
+
+By themselves, standby mirrors save 20 µs, one subtree 13, and scheduled runs 28 and 18 ms. At a distance, overlap gains 113 ms for 14 µs, and slots that follow the mirrors gain 16 ms and 10 µs.
+
 ### Distant mirrors
 In a trace with mirrors 80 ms away a round took 185 ms, and one began every 115 ms, while slots lasted 60 ms. So half of the slots had no seal, and their entries waited for two timers again. A slot now lasts at least as long as a
 quorum needed to store one of the last two rounds, plus an eighth. With short slots forced at 500 orders/s, on 3 cores of a busy machine, the p99 went from 0.76 and 0.74 s to 0.72 and 0.70 s, and the sequencer's CPU time fell by a tenth.
