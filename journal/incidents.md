@@ -60,7 +60,8 @@ or method contains only one. About a fifth of all 7-day certificates are renewed
 | Option | Result |
 |---|---|
 | A replacement must belong to the member's account | Not built. It needs an issuance record for each replacement, and misses two servers of one account. |
-| **Each valid, earlier certificate outside the set needs a replacement too** | Chosen. It costs a further scan of the log. A site's own previous certificate counts as well, so up to half of the members stay uncertain for up to 2.3 days, and are left to `--all`. |
+| Each valid, earlier certificate outside the set needs a replacement too | My first fix. The same test broke it within minutes: once the other server's old certificate has expired or is revoked, its renewal counts for the member again. |
+| **The same for each that was unexpired when the window was set** | Chosen. It costs a further scan of the log, and two fields of the window. A site's own previous certificate counts as well, so up to half of the members stay uncertain, and are left to `--all`. |
 
 **Certificates in the abandoned record of a closed log were no members.** After `recover`, subscribers may have them. Selections omitted them, and `revoke --all` exited with 0 without revoking them. They are now omitted only as replacements.
 

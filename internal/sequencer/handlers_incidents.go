@@ -7,6 +7,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -70,6 +71,15 @@ func (l *leader) checkIncidentWindow(window *sequencerapi.RenewalWindow) error {
 		return newRejection("%d of the %d serial numbers of incident %q are stored; repeat the command", storedCount, window.SetSize, window.IncidentName)
 	}
 	return nil
+}
+
+// findFirstUnexpired returns a serial number below which every certificate has expired.
+func (l *leader) findFirstUnexpired() mtc.Serial {
+	number := uint16(1)
+	for number < l.state.GetLogNumber() && l.state.GetLog(number).ExpiredSize >= l.state.GetLog(number).CertifiedSize {
+		number++
+	}
+	return mtc.NewSerial(number, l.state.GetLog(number).ExpiredSize)
 }
 
 // findIncidentWindows returns the ascending indexes of the latest window of each incident that has a retained certificate.

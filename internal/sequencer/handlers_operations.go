@@ -95,6 +95,9 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 		return
 	}
 	window.NextSerial = mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().Size)
+	if window.SetID != 0 {
+		window.SetAt, window.FirstUnexpired = l.loop.Now().Unix(), l.findFirstUnexpired()
+	}
 	l.detector.proposeChecked(&state.Command{RenewalWindow: window}, replyWithResult(reply))
 }
 

@@ -25,7 +25,10 @@ func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery
 		return
 	}
 	log, sizes, events := l.state.GetStore(logNumber), l.state.GetLog(logNumber), l.state.GetEvents()
-	start, end := max(query.Start.Index(), sizes.ExpiredSize, log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.CertifiedSize)
+	start, end := max(query.Start.Index(), log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.CertifiedSize)
+	if query.UnexpiredAt == 0 {
+		start = max(start, sizes.ExpiredSize)
+	}
 	if query.OmitsAbandoned {
 		end = min(end, sizes.CertifiedSize-sizes.AbandonedCount)
 	}
@@ -86,7 +89,7 @@ func (s *certificateScan) readCertificates(log *logstore.Log) (*sequencerapi.Cer
 	isForSet := s.query.SetID != 0
 	for offset, encoded := range entries {
 		serial := s.serials.Start + mtc.Serial(offset)
-		if isForSet && !s.events.Sets.Contains(s.query.SetID, serial) || s.query.ExcludedSetID != 0 && s.events.Sets.Contains(s.query.ExcludedSetID, serial) {
+		if isForSet && !s.events.Sets.Contains(s.query.SetID, serial) {
 			continue
 		}
 		entry, err := mtc.ParseEntry(encoded)
@@ -96,7 +99,7 @@ func (s *certificateScan) readCertificates(log *logstore.Log) (*sequencerapi.Cer
 			return nil, err
 		}
 		certificateState := s.getState(serial, entry.NotAfter, isInRevokedRange[offset])
-		if !isForSet && certificateState != sequencerapi.StateValid {
+		if entry.NotAfter.Unix() < s.query.UnexpiredAt || !isForSet && s.query.UnexpiredAt == 0 && certificateState != sequencerapi.StateValid {
 			continue
 		}
 		names, err := entry.SubjectAltNames()

@@ -262,3 +262,16 @@ func TestRevokedMemberKeepsItsReplacement(t *testing.T) {
 	testutil.Must(callLeader(cluster, sequencerapi.RevokeSets, (*sequencerapi.RevokeSetsRequest)(&requests[0])))
 	waitForCRLEntry(t, cluster, members[2])
 }
+
+func TestExpiredCertificateOfAnotherServerStillNeedsAReplacement(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Identifiers = []acme.Identifier{{Type: acme.IdentifierDNS, Value: "shared.test"}}
+	shard.Issue(1)
+	cluster.StepClock(4 * day)
+	createIncident(cluster, "first", shard.Issue(1)...)
+	shard.Issue(1)
+	cluster.StepClock(4 * day)
+	if counts := listMembers(t, cluster).Count(); counts != (sequencerapi.IncidentCounts{Uncertain: 1}) {
+		t.Errorf("the counts are %+v, expected one uncertain certificate", counts)
+	}
+}

@@ -35,7 +35,7 @@ type memberPage struct {
 // replacements would count again for the other servers with the same names.
 func (c *ReplacementCounter) ListMembers(ctx context.Context, window *sequencerapi.RenewalWindow) (*MemberList, error) {
 	list := new(MemberList)
-	replacements, err := c.compareNames(ctx, mtc.SerialRange{Start: window.Start, End: window.End}, window.SetID,
+	replacements, err := c.compareNames(ctx, window,
 		func(names *sequencerapi.CertificateNames, firstIndex uint32) {
 			if len(names.Serials) > 0 {
 				kept := &sequencerapi.CertificateNames{Serials: names.Serials, NotAfters: names.NotAfters, States: names.States}

@@ -99,14 +99,14 @@ type ReplacementCounter struct {
 type nameUse struct {
 	hash             uint64
 	certificateIndex uint32
-	// Only the first element with this hash has these counts, which saturate. outsiderCount is that of the earlier
-	// certificates outside an incident.
-	replacementCount, outsiderCount uint16
+	// Only the first element with this hash has these counts, which saturate. earlierCount is that of all certificates
+	// that were unexpired when an incident's window was set.
+	replacementCount, earlierCount uint16
 }
 
 // CountReplacements reads the entries of serials, and then all that may replace them.
 func (c *ReplacementCounter) CountReplacements(ctx context.Context, serials mtc.SerialRange) (ReplacementCounts, error) {
-	states, err := c.compareNames(ctx, serials, 0, func(*sequencerapi.CertificateNames, uint32) {})
+	states, err := c.compareNames(ctx, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End}, func(*sequencerapi.CertificateNames, uint32) {})
 	var counts [Unreplaced + 1]int
 	for _, state := range states {
 		counts[state]++
@@ -114,16 +114,21 @@ func (c *ReplacementCounter) CountReplacements(ctx context.Context, serials mtc.
 	return ReplacementCounts{Total: len(states), Unreplaced: counts[Unreplaced], Uncertain: counts[Uncertain]}, err
 }
 
-// compareNames returns the state of each certificate in serials, or of those in a set unless setID is 0. visit receives each page
+// compareNames returns the state of each certificate in the range or set of window. visit receives each page
 // of them, and the index of its first state. Replacements are found by name, because most ACME clients do not send "replaces".
 // So a server with a certificate outside the set may have obtained one of them, and a name needs one more for each such certificate.
-func (c *ReplacementCounter) compareNames(ctx context.Context, serials mtc.SerialRange, setID uint64,
+func (c *ReplacementCounter) compareNames(ctx context.Context, window *sequencerapi.RenewalWindow,
 	visit func(names *sequencerapi.CertificateNames, firstIndex uint32),
 ) ([]ReplacementState, error) {
+	serials, setID := mtc.SerialRange{Start: window.Start, End: window.End}, window.SetID
 	pages, laterPages := ListPages(c.Logs, serials), ListPages(c.Logs, mtc.SerialRange{Start: max(serials.End, c.ReplacementStart), End: ^mtc.Serial(0)})
 	var earlierPages []mtc.SerialRange
 	if setID != 0 && len(laterPages) > 0 {
-		earlierPages = ListPages(c.Logs, mtc.SerialRange{End: laterPages[0].Start})
+		wholeLogs := slices.Clone(c.Logs)
+		for index := range wholeLogs {
+			wholeLogs[index].ExpiredSize = 0
+		}
+		earlierPages = ListPages(wholeLogs, mtc.SerialRange{Start: window.FirstUnexpired, End: max(serials.End, c.ReplacementStart)})
 	}
 	progress := NewPageProgress(c.ReportProgress, slices.Concat(pages, laterPages, earlierPages))
 	visitNames := func(pages []mtc.SerialRange, query sequencerapi.CertificateQuery, visit func(*sequencerapi.CertificateNames)) error {
@@ -147,7 +152,7 @@ func (c *ReplacementCounter) compareNames(ctx context.Context, serials mtc.Seria
 	if err := visitNames(laterPages, sequencerapi.CertificateQuery{OmitsAbandoned: true}, index.addReplacements); err != nil {
 		return nil, err
 	}
-	if err := visitNames(earlierPages, sequencerapi.CertificateQuery{ExcludedSetID: setID}, index.addOutsiders); err != nil {
+	if err := visitNames(earlierPages, sequencerapi.CertificateQuery{UnexpiredAt: window.SetAt}, index.addEarlier); err != nil {
 		return nil, err
 	}
 	return index.classifyCertificates(), nil
@@ -192,10 +197,10 @@ func (x *nameIndex) addReplacements(names *sequencerapi.CertificateNames) {
 	}
 }
 
-func (x *nameIndex) addOutsiders(names *sequencerapi.CertificateNames) {
+func (x *nameIndex) addEarlier(names *sequencerapi.CertificateNames) {
 	for _, hash := range names.NameHashes {
-		if use := x.findFirstUse(hash); use != nil && use.outsiderCount < math.MaxUint16 {
-			use.outsiderCount++
+		if use := x.findFirstUse(hash); use != nil && use.earlierCount < math.MaxUint16 {
+			use.earlierCount++
 		}
 	}
 }
@@ -211,7 +216,7 @@ func (x *nameIndex) classifyCertificates() []ReplacementState {
 			state := Replaced
 			if replacementCount := int(uses[0].replacementCount); replacementCount == 0 {
 				state = Unreplaced
-			} else if replacementCount < useCount+int(uses[0].outsiderCount) {
+			} else if replacementCount < max(useCount, int(uses[0].earlierCount)) || uses[0].earlierCount == math.MaxUint16 {
 				state = Uncertain
 			}
 			for _, use := range uses[:useCount] {

@@ -1551,7 +1551,7 @@ func (z *CertificateQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.IssuedFrom)
 	o = msgp.AppendInt64(o, z.IssuedBefore)
-	o = msgp.AppendUint64(o, z.ExcludedSetID)
+	o = msgp.AppendInt64(o, z.UnexpiredAt)
 	o = msgp.AppendBool(o, z.OmitsAbandoned)
 	return
 }
@@ -1634,9 +1634,9 @@ func (z *CertificateQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ExcludedSetID, bts, err = msgp.ReadUint64Bytes(bts)
+		z.UnexpiredAt, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ExcludedSetID")
+			err = msgp.WrapError(err, "UnexpiredAt")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1668,7 +1668,7 @@ func (z *CertificateQuery) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -4328,8 +4328,8 @@ func (z *RenewalSchedule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
 	o = msgp.AppendInt64(o, z.WindowStart)
@@ -4339,6 +4339,8 @@ func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.IncidentName)
 	o = msgp.AppendUint64(o, z.SetID)
 	o = msgp.AppendInt(o, z.SetSize)
+	o = msgp.AppendInt64(o, z.SetAt)
+	o = msgp.AppendUint64(o, uint64(z.FirstUnexpired))
 	return
 }
 
@@ -4435,6 +4437,26 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SetAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstUnexpired")
+				return
+			}
+			z.FirstUnexpired = mtc.Serial(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4449,7 +4471,7 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalWindow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

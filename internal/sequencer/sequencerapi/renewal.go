@@ -43,14 +43,14 @@ type RangeRequest struct {
 // CertificateQuery selects the certified certificates in [Start, End) that match all of its other nonzero fields.
 type CertificateQuery struct {
 	Start, End mtc.Serial
-	// SetID selects the members of a set. Only then are expired and revoked certificates included.
+	// SetID selects the members of a set. Expired and revoked ones are included.
 	SetID uint64
 	// Domains selects the certificates with one of these names, or with a name or wildcard name below one.
 	Domains []string
 	// IssuedFrom and IssuedBefore bound notBefore, in Unix seconds.
 	IssuedFrom, IssuedBefore int64
-	// ExcludedSetID omits the members of a set.
-	ExcludedSetID uint64
+	// UnexpiredAt, a Unix time, selects the certificates that had not expired then, even if they are expired or revoked now.
+	UnexpiredAt int64
 	// OmitsAbandoned omits the entries of a log's abandoned record, which a subscriber may or may not have received.
 	OmitsAbandoned bool
 }

@@ -88,6 +88,9 @@ type RenewalWindow struct {
 	IncidentName string
 	SetID        uint64
 	SetSize      int
+	// For an incident, the leader sets SetAt to the Unix time, and FirstUnexpired to a serial number below which all had then expired.
+	SetAt          int64
+	FirstUnexpired mtc.Serial
 }
 
 // CRLPartitionCount is the number of CRLs that together list every revoked certificate.

@@ -88,7 +88,8 @@ func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Rev
 func (m revoker) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
 	if windows := m.events.RenewalWindows; len(windows) > 0 {
 		last := windows[len(windows)-1]
-		last.NextSerial = window.NextSerial // The log may have grown before a retry of the request.
+		// The leader's fields may differ in a retry of the request.
+		last.NextSerial, last.SetAt, last.FirstUnexpired = window.NextSerial, window.SetAt, window.FirstUnexpired
 		if last == *window {
 			return nil
 		}
