@@ -75,6 +75,16 @@ func (k *keyChange) listNodesOfSecondCA() []string {
 	return slices.DeleteFunc(k.ListNames(), func(name string) bool { return !strings.HasPrefix(name, "ca-2-") })
 }
 
+// waitUntilSecondCACanIssue also waits for the mirrors, which cosign a new log only once its reader has told them the sealed size.
+func (k *keyChange) waitUntilSecondCACanIssue() {
+	k.t.Helper()
+	names := k.listNodesOfSecondCA()
+	k.WaitUntilReady(names...)
+	waitForCondition(k.t, "no node of the second CA reports an outage", func() bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return k.GetStatus(name).Outage != "" })
+	})
+}
+
 func (k *keyChange) runOnFrontend(expectedCode int, expectedText string, arguments ...string) {
 	k.t.Helper()
 	runRoutineChange(k.t, k.Cluster, "frontend-1", expectedCode, expectedText, arguments...)
@@ -175,6 +185,7 @@ func TestCAKeyChangeUnderLoad(t *testing.T) {
 	k.runOnFrontend(1, "shard-1-1 has not loaded a cluster file in which CA 32473.3 is active", "set-shares", newCAID+"=100")
 	reloadNodes(t, k.Cluster, remainingNames...)
 	k.RunCommand("status", "--config", k.GetNode("frontend-1").ConfigFile, "--wait", testcluster.Timeout.String())
+	k.waitUntilSecondCACanIssue()
 	k.runOnFrontend(1, "add up to 110", "set-shares", oldCAID+"=100", newCAID+"=10")
 	k.runOnFrontend(2, "is not a CA ID and a whole percentage", "set-shares", newCAID+"=ten")
 	k.runOnFrontend(2, "--ca applies only", "list-shares", "--ca", newCAID)
@@ -297,7 +308,7 @@ func TestReserveTakesOverFromALostCA(t *testing.T) {
 	testutil.Must(subscriber.Client.Post(ctx, subscriber.Account, order.Finalize, newFinalizeRequest(issued.Key, "stranded.test"), nil))
 
 	reloadNodes(t, k.Cluster, slices.DeleteFunc(k.activateSecondCA(), func(name string) bool { return slices.Contains(lostNames, name) })...)
-	k.WaitUntilReady(k.listNodesOfSecondCA()...)
+	k.waitUntilSecondCACanIssue()
 	k.KillNodes(frontends...) // Only the readers' disks have the blocked key now.
 	k.StartNodes(frontends...)
 	waitForCondition(t, "frontend-1 runs", func() bool { return k.GetStatus("frontend-1").Reason == "waiting for a reader" })
