@@ -51,7 +51,8 @@ key, so post-quantum keys do not enlarge it. A mirror receives 2.9 MB/s, which n
 | The seal record beside the seal's commit | 2 ms | A record of an uncommitted seal complicates the history check. |
 | [Deferred sealing of segments](timers.md#sealing-segments) | Up to 40 ms at p99 | Bundles now spill into the tail file, so a tail file that spans two segments needs a new design. |
 
-An upload across 80 ms takes 128 ms instead of the expected 98. I suspect BBR, which spreads a burst over a third of the round trip, but CUBIC gained only 4 ms at 50,000/s.
+An upload across 80 ms takes 128 ms instead of the expected 98. BBR's pacing is the likely cause. Alternating on 3 cores of a busy machine, the median entry at 5,000/s waited
+0.308, 0.345 and 0.335 s with BBR, and 0.275, 0.305 and 0.292 s with CUBIC. At 50,000/s the difference is 0.01 s. The choice is left to the operator's kernel settings.
 
 ## CPU time
 
