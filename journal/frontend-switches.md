@@ -43,3 +43,8 @@ The profile of a frontend at 2,000 renewals/s and 1,544 µs on that machine:
 | All the rest | about 32% | no function has more than 1% |
 
 The first three rows alone are 795 µs. Removing instructions from the others has repeatedly gained nothing, because their time is cache misses. What has gained is fewer threads, fewer wake-ups and larger batches.
+
+## Memory
+
+A frontend's resident memory had risen by 200 MiB in 4 minutes of the [rehearsal](storm-rehearsal.md). At 900 renewals/s on one frontend it was 604 MB after 30 s, 759 after 140 s, and 767 after 180 and 200 s. The heap profiles differ by the
+caches of accounts and of key tables, which are full at 50,000 entries and 64 MiB. The collector doubles them.
