@@ -6,7 +6,7 @@ This entry covers everything except signatures, calls to other nodes and admissi
 **Method.** The frontends of one cluster ran different builds at the same time, as in [frontend-counts.md](frontend-counts.md). The generator took them in
 turn, and each figure is the ratio of their CPU times per request. "EPYC" is an idle 32-core AMD virtual machine without IFMA and with 512 KiB of L2 cache per core.
 There each frontend had 2,000 renewals/s of a population of 100,000, or 2,500 pooled orders/s, for 8 s. Equal builds gave 0.994 in the storm, and 0.952, 0.989 and 1.015 with pooled orders,
-where the two may have different numbers of threads. "Xeon" is 4 cores of a busy machine, at 250 to 500 renewals/s or 600 to 1,000 pooled orders/s each, with IFMA switched off except in the first row of gains. Each number is one run.
+where the two may have different numbers of threads. "Xeon" is 4 cores of a busy machine, at 250 to 500 renewals/s or 600 to 1,000 pooled orders/s each, with IFMA switched off except in the first row of gains. Each number is one run; [frontend-switches.md](frontend-switches.md) has three for most rows.
 
 ## Counts for one renewal
 
@@ -101,7 +101,7 @@ I had argued that a tick between two frames is free. It costs about 25 ms, proba
 five requests, most of it in calls that follow each other.
 
 In an earlier series beside a full test run, one run with ticks of 10 ms collapsed: half of the orders passed their timeout of 2 s, and their clients' new handshakes kept the cores full. Starving the cores
-for 2.5 s on purpose did the same to the poller and to the loop, twice each. Of 20,031 orders the poller delivered 4,146 and 5,058, and the loop 3,716 and 1,697, so the loop may be worse in that state.
+for 2.5 s on purpose did the same to the poller and to the loop, twice each. Of 20,031 orders the poller delivered 4,146 and 5,058, and the loop 3,716 and 1,697, so the loop seemed worse in that state. [It is not](starved-frontend.md).
 
 ## The generator
 

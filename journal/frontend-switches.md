@@ -44,6 +44,13 @@ The profile of a frontend at 2,000 renewals/s and 1,544 µs on that machine:
 
 The first three rows alone are 795 µs. Removing instructions from the others has repeatedly gained nothing, because their time is cache misses. What has gained is fewer threads, fewer wake-ups and larger batches.
 
+With [a period of 20 ms](order-calls.md#the-period-and-the-ticks), frontends take 1,440 to 1,516 µs at 4,000/s, which misses their budget of 1,350 by about 150. Two leads remain, both only estimated:
+
+| Lead | Estimate |
+|---|---|
+| P-256 in four AVX2 lanes, through the batches that IFMA uses | At most 60 µs without IFMA, for a third set of assembly |
+| DNS over pipelined TCP, for a resolver that answers out of order | 10 of a renewal's 50 packets, and 30 µs in the process |
+
 ## Memory
 
 A frontend's resident memory had risen by 200 MiB in 4 minutes of the [rehearsal](storm-rehearsal.md). At 900 renewals/s on one frontend it was 604 MB after 30 s, 759 after 140 s, and 767 after 180 and 200 s. The heap profiles differ by the
