@@ -61,3 +61,12 @@ Now `set-shares` reads the keys from the other CAs' readers before a first share
 deterministic simulation runs only one CA.
 
 A signer that hangs, returns wrong signatures or crashes costs one change of leader and no order (`TestTokenOutagesUnderLoad`, `TestFailedSignerCostsOneChangeOfLeader`). That needed no change.
+
+A cluster with one key, before (6d4743d2) and after (88cd72a2, which also has unrelated fixes), in alternating runs on 3 cores of a busy machine:
+
+| Load | Server CPU per certificate before, µs | After |
+|---|---|---|
+| 400 new orders/s from 1,000 accounts | 2,276, 2,152, 1,878, 1,908, 2,111 | 2,229, 1,914, 1,848, 1,905, 2,208 |
+| 150 renewals/s on 20,000 certificates | 6,460, 6,305, 6,810 | 6,748, 6,220, 6,624 |
+
+No cost is visible, but the runs differ by up to 20%, so one of a few percent would be hidden. High rates were not compared.
