@@ -112,6 +112,7 @@ func TestAuditTrailRecordsEveryEvent(t *testing.T) {
 	for _, node := range cluster.ListNames(config.RoleFrontend, config.RoleShard, config.RoleSequencer) {
 		a.waitForText([]string{"--event", "node-started"}, "node="+node)
 	}
+	a.requireText([]string{"--event", "node-started"}, `"version":"`, `"public_key_sha256":"`, `"cluster_file":"`)
 	a.waitForText([]string{"--event", "crls-signed"}, `"crl_number":`)
 	a.waitForText([]string{"--event", "configuration-reloaded"}, "node=frontend-2")
 

@@ -139,10 +139,11 @@ func (d *stateDescriber) describeReplica(t *testing.T, node devcluster.Node, cou
 	}))
 }
 
-// describeAuditPage counts each record by itself, because pages follow the Raft entries. It omits the records of nodes, such as their starts.
+// describeAuditPage counts each record by itself, because pages follow the Raft entries. It omits the records that
+// running nodes cause without any request, because the generator starts none.
 func (d *stateDescriber) describeAuditPage(t *testing.T, page []byte, counts map[string]int) {
 	testutil.RequireNoError(t, audit.VisitRecords(page, func(record *audit.Record, encoded []byte) {
-		if record.NodeDetail == nil {
+		if record.Kind != audit.KindNodeStarted && record.Kind != audit.KindNodeStopped && record.Kind != audit.KindCRLsSigned {
 			counts["shard: audit record "+d.describeRecord(encoded)]++
 		}
 	}))
