@@ -42,6 +42,8 @@ func TestRevocationIsConfirmedOnlyOnceAReaderHasIt(t *testing.T) {
 	var hasEvents, isRevoked atomic.Bool
 	mux := rpc.NewMux()
 	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
+	// Without a response to its probe, the frontend would use the other one's sequencer.
+	answerWith(mux, sequencerapi.LocateSerial, func(*sequencerapi.SerialRequest) (location sequencerapi.Location) { return location })
 	answerWith(mux, sequencerapi.Revoke, func(*sequencerapi.RevokeRequest) sequencerapi.RevokeReply {
 		return sequencerapi.RevokeReply{AlreadyRevoked: isRevoked.Swap(true), NextEvent: 1}
 	})
