@@ -138,8 +138,8 @@ type Config struct {
 	// 100 ms later, which halves the messages per entry. It is off for a state machine that waits
 	// for followers to apply, as the sequencer does (journal/raft-write-path.md).
 	DeferCommitNotices bool
-	// DeferSpareFollowers lets a busy leader send entries once per tick to the followers that a quorum does not need. It
-	// is off where DeferCommitNotices is (journal/raft-entry-cost.md).
+	// DeferSpareFollowers lets a busy leader send entries once per tick to the followers that a quorum does not need. That
+	// saves a busy shard up to a tenth of its CPU time. It is off where DeferCommitNotices is (journal/raft-entry-cost.md).
 	DeferSpareFollowers bool
 	// GetBatchDelay, unless it is nil or returns 0, replaces the linger. It is rpc.Server.GetBatchDelay, by which one
 	// entry has the requests that all frontends send in one batch period.

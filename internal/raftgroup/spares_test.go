@@ -88,3 +88,14 @@ func TestNoFollowerIsSpareWithoutTheArchive(t *testing.T) {
 		t.Errorf("the followers' logs have grown %d times, expected 100 times each", growthCount)
 	}
 }
+
+func TestLeaderWithASpareFollowerIsReplacedWithinTheElectionTimeout(t *testing.T) {
+	for entryCount := 50; entryCount < 55; entryCount++ { // The spare is between 0 and 4 entries behind.
+		g := startDeferringGroup(t, 3)
+		g.runLoad(entryCount)
+		leader, _ := g.splitRoles()
+		leader.Kill()
+		g.waitUntil((electionTicks+jitterTicks+1)*tickInterval, "another replica serves", func() bool { return g.findLeader() != nil })
+		g.checkConvergence()
+	}
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // A lookup of a random key through Pebble builds several iterators, and allocates and caches a block that is never read again. So
-// lookups read Pebble's files directly, at a third of the cost (journal/shard-point-reads.md).
+// lookups read Pebble's files directly, at under half of the cost (journal/shard-point-reads.md).
 //
 // Only a flush changes the contents of the database. The files that it had at any instant since the last flush therefore contain
 // exactly its present keys, whatever compactions have done since. Pebble answers every lookup that those files cannot: one that meets

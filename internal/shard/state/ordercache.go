@@ -14,7 +14,7 @@ const (
 	// MaxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
 	MaxCachedIdentifiers = 1 << 16
 	// An order that is not finalized returns to the end of the eviction queue up to maxRequeueCount times, because a slow
-	// validation takes longer than those seconds, and a follower would then read the order on its loop.
+	// client takes longer than those seconds, and a follower would then read the order on its loop.
 	maxRequeueCount = 3
 )
 
