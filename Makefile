@@ -69,7 +69,7 @@ test-race: ## Run the tests that start no cluster under the race detector, which
 test-mutations: ## Check that each of a list of deliberate bugs makes a test fail.
 	$(GO) test -count=1 -timeout 60m -tags mutation -run TestMutations -v ./internal/sim/simulation
 
-fixture: ## Store data directories that later versions must open, as in: make fixture FIXTURE=v3
+fixture: ## Store data directories that later versions must open, as in: make fixture FIXTURE=v4
 	$(GO) test -count=1 -tags fixture -run '^TestGenerateFixture$$' ./e2e -fixture '$(FIXTURE)'
 
 simulate: build ## Run SEEDS seeds of the deterministic simulation, with a tenth as many recovery and aging seeds, and half as many archive seeds.

@@ -29,15 +29,17 @@ var fixtureName = flag.String("fixture", "", "name of the fixture that TestGener
 func TestGenerateFixture(t *testing.T) {
 	path := strings.Replace(fixturePattern, "*", *fixtureName, 1)
 	if _, err := os.Stat(path); *fixtureName == "" || !errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("FIXTURE is %q, expected a name that no fixture has yet, such as v3", *fixtureName)
+		t.Fatalf("FIXTURE is %q, expected a name that no fixture has yet, such as v4", *fixtureName)
 	}
 	// The records of the first account are in Pebble's tables after the graceful restart. Those of the second are only
 	// commands in the Raft logs, because the nodes are killed.
 	cluster := startFixtureCluster(t)
 	contents := fixtureContents{Accounts: []fixtureAccount{createFixtureAccount(t, cluster, "flushed.test")}}
+	contents.Queries = makeOperatorChanges(t, cluster, "flushed.test")
 	contents.FlushedRoot = cluster.WaitUntilLogged(nil).Root
 	cluster.Restart()
 	contents.Accounts = append(contents.Accounts, createFixtureAccount(t, cluster, "replayed.test"))
+	contents.Queries = append(contents.Queries, makeOperatorChanges(t, cluster, "replayed.test")...)
 	contents.Checkpoint = cluster.WaitUntilLogged(nil)
 	testutil.RequireNoError(t, os.MkdirAll(getClientStatePath(path), 0o755))
 	updateClientState(cluster, getClientStatePath(path))
@@ -63,17 +65,42 @@ func createFixtureAccount(t *testing.T, cluster *testcluster.Cluster, domain str
 	unfinished, err := subscriber.PrepareOrder(t.Context(), "unfinished."+domain)
 	testutil.RequireNoError(t, err)
 	account := fixtureAccount{Key: encodedKey, Path: getPath(subscriber.Account.URL), UnfinishedOrderPath: getPath(unfinished.URL)}
-	for _, label := range []string{"valid", "revoked"} {
+	for _, label := range []string{"valid", "revoked", "incident"} {
 		name := label + "." + domain
 		issued := obtainCertificate(t, subscriber, name)
-		certificate := fixtureCertificate{name, getPath(issued.Order.URL), issued.Serial, issued.LeafHash, issued.SubtreeHash, label == "revoked"}
-		if certificate.Revoked {
+		certificate := fixtureCertificate{name, getPath(issued.Order.URL), issued.Serial, issued.LeafHash, issued.SubtreeHash, label != "valid"}
+		switch label {
+		case "revoked":
 			runSequencerCommand(cluster, "revoke", "--serial", formatSerial(issued), "--reason", "keyCompromise")
+		case "incident":
+			for _, step := range []string{"create --domain " + name, "revoke --all --before-renewal --yes"} {
+				fixtureQuery{Node: "sequencer-1", Arguments: "incident " + step + " --name " + domain}.check(t, cluster)
+			}
 		}
 		testutil.WaitUntil(t, testcluster.Timeout, func() error { return checkStoredCertificate(cluster, certificate) })
 		account.Certificates = append(account.Certificates, certificate)
 	}
 	return account
+}
+
+// makeOperatorChanges stores rules and a suspension. It returns the queries for them, and for the incident and audit records of createFixtureAccount.
+func makeOperatorChanges(t *testing.T, cluster *testcluster.Cluster, domain string) []fixtureQuery {
+	suspendedID := filepath.Base(cluster.NewSubscriber(t).Account.URL)
+	for _, change := range []string{
+		"set-limit --limit certificates_per_domain --count 4711 --subject " + domain, "block --name blocked." + domain, "suspend-account --account " + suspendedID,
+	} {
+		fixtureQuery{Node: "frontend-1", Arguments: change}.check(t, cluster)
+	}
+	queries := []fixtureQuery{
+		{"frontend-1", "list-rules", []string{"4711", "blocked." + domain}},
+		{"sequencer-1", "incident list", []string{domain}},
+		{"frontend-1", "audit --name valid." + domain, []string{"valid." + domain}},
+		{"frontend-1", "audit --account " + suspendedID, []string{"suspend"}},
+	}
+	for _, query := range queries {
+		query.check(t, cluster)
+	}
+	return queries
 }
 
 func writeFixture(t *testing.T, path, directory string, contents fixtureContents) {

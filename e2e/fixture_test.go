@@ -43,6 +43,22 @@ type fixtureContents struct {
 	FlushedRoot     mtc.Hash
 	SealedStoreRoot mtc.Hash
 	Accounts        []fixtureAccount
+	Queries         []fixtureQuery
+}
+
+// fixtureQuery is an admin command that prints stored state.
+type fixtureQuery struct {
+	Node, Arguments string
+	Expected        []string // parts of the output
+}
+
+func (q fixtureQuery) check(t *testing.T, cluster *testcluster.Cluster) {
+	output := cluster.RunCommand(append(strings.Fields("admin "+q.Arguments), "--config", cluster.GetNode(q.Node).ConfigFile)...)
+	for _, expected := range q.Expected {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the output of %s does not contain %q:\n%s", q.Arguments, expected, output)
+		}
+	}
 }
 
 type fixtureAccount struct {
@@ -91,19 +107,42 @@ func TestFixturesOpen(t *testing.T) {
 					requireStorageCheck(t, cluster, node.Name, true, storedRoots[node.Role])
 				}
 			}
-
-			cluster.Restart()
-			if actual := cluster.WaitUntilLogged(nil); actual != contents.Checkpoint {
-				t.Fatalf("the checkpoint is %v, expected %v", actual, contents.Checkpoint)
-			}
-			var subscriber *testcluster.Subscriber
-			for _, account := range contents.Accounts {
-				subscriber = checkStoredAccount(t, cluster, account)
-			}
-			checkLogContinues(t, cluster, subscriber, contents.Checkpoint)
-			checkClientsContinue(t, cluster, path, contents.Checkpoint)
+			checkFixtureContents(t, cluster, path, contents)
 		})
 	}
+}
+
+// TestFixturesReturnFromTheirArchives starts each fixture that has a WAL archive without the disks of its groups.
+func TestFixturesReturnFromTheirArchives(t *testing.T) {
+	t.Parallel()
+	const releaseCountWithoutArchive = 2
+	for _, path := range testutil.Must(filepath.Glob(fixturePattern))[releaseCountWithoutArchive:] {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			cluster := startFixtureCluster(t)
+			contents := installFixture(t, cluster, path)
+			for _, name := range cluster.ListNames(config.RoleSequencer, config.RoleShard) {
+				testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+			}
+			checkFixtureContents(t, cluster, path, contents)
+		})
+	}
+}
+
+// checkFixtureContents starts cluster, which has the fixture at path.
+func checkFixtureContents(t *testing.T, cluster *testcluster.Cluster, path string, contents fixtureContents) {
+	cluster.Restart()
+	if actual := cluster.WaitUntilLogged(nil); actual != contents.Checkpoint {
+		t.Fatalf("the checkpoint is %v, expected %v", actual, contents.Checkpoint)
+	}
+	var subscriber *testcluster.Subscriber
+	for _, account := range contents.Accounts {
+		subscriber = checkStoredAccount(t, cluster, account)
+	}
+	for _, query := range contents.Queries {
+		query.check(t, cluster)
+	}
+	checkLogContinues(t, cluster, subscriber, contents.Checkpoint)
+	checkClientsContinue(t, cluster, path, contents.Checkpoint)
 }
 
 // installFixture stops cluster, and replaces its data, configuration and signing keys with those in the archive at path.
