@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -222,6 +223,21 @@ func TestCAACheckOverlapsTheKeyCheckButStoresNothingBeforeIt(t *testing.T) {
 	checkProblem(t, node.finalize(owner, order, key), acme.BadCSR)
 	testutil.RequireNoError(t, node.finalize(owner, order, generateKey()))
 	node.waitForOrder(order, acme.StatusValid)
+}
+
+func TestRepeatingARefusedCSRCausesNoFurtherCAACheck(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	key := generateKey()
+	owner := node.registerAccount(key)
+	order := node.prepareOrder(owner, "a.test")
+	var checkCount atomic.Int32
+	node.config.Validator = scriptedValidator{checkCAA: func() { checkCount.Add(1) }}
+	for range 10 {
+		checkProblem(t, node.finalize(owner, order, key), acme.BadCSR)
+	}
+	if checkCount.Load() > 1 {
+		t.Errorf("10 refused requests have caused %d CAA checks, expected at most 1", checkCount.Load())
+	}
 }
 
 func TestEntryInFlightDoesNotOutliveADeactivation(t *testing.T) {
