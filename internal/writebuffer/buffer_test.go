@@ -162,7 +162,16 @@ func makeNumberKey(table byte, number uint64) []byte {
 }
 
 func TestSnapshotsAreAtomicDuringUpdatesAndFlushes(t *testing.T) {
+	checkSnapshotsAreAtomic(t, openBuffer(t, vfs.NewMem()))
+}
+
+func TestSnapshotsThatReadFilesDirectlyAreAtomic(t *testing.T) {
 	buffer := openBuffer(t, vfs.NewMem())
+	testutil.RequireNoError(t, buffer.LoadBounds())
+	checkSnapshotsAreAtomic(t, buffer)
+}
+
+func checkSnapshotsAreAtomic(t *testing.T, buffer *Buffer) {
 	var group errgroup.Group
 	var isDone atomic.Bool
 	repeat := func(action func() error) {
