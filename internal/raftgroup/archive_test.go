@@ -69,7 +69,7 @@ func (g *testGroup) checkArchiveHasEverything() {
 
 // corruptObject flips a bit in the object with the given rank among those whose names contain part.
 func (g *testGroup) corruptObject(part string, rank int) {
-	g.archive.CorruptObject(slices.DeleteFunc(g.archive.Store.ListNames(), func(name string) bool { return !strings.Contains(name, part) })[rank])
+	g.archive.CorruptObject(g.listObjectNames(part)[rank])
 }
 
 func TestGroupReturnsFromItsArchive(t *testing.T) {

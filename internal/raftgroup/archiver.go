@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,15 @@ type archiver struct {
 	// objection, unless it is "", says why the leader must serve nothing.
 	objection string
 
+	// unfinishedGeneration is the generation that this term has started, until it has a snapshot. In any other generation, a
+	// missing snapshot is damage. A suspension cannot tell the two apart, because an outage opens one too.
+	unfinishedGeneration uint64
+	// generationCause is why this term started the first generation of the current suspension, or "".
+	generationCause string
+
 	snapshots snapshotUploader
+	// scrubber lasts for the whole term, because its cycle may be longer than the time between two snapshots or outages.
+	scrubber *walarchive.Scrubber
 }
 
 type archiverPhase int
@@ -291,7 +300,8 @@ func (a *archiver) startGeneration(cause string, keepsPrevious bool) {
 		return
 	}
 	s.config.Logger.Warn("starting a new generation of the archive", "cause", cause, "generation", a.record.Generation)
-	s.archiveHealth.cause = cause
+	s.archiveHealth.cause, a.generationCause = cause, cmp.Or(a.generationCause, cause)
+	a.unfinishedGeneration = a.record.Generation
 	a.phase, a.generation, a.nextIndex, a.requiredIndex = phaseAppending, a.record.Generation, s.last.Index, s.last.Index
 }
 
@@ -360,8 +370,8 @@ func (a *archiver) confirmHead() {
 	if !a.record.IsActive && a.callTicks < resumptionTicks && a.snapshots.isCurrent(a.record.Generation) &&
 		a.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
-		s.archiveHealth.lastCause = s.archiveHealth.cause
-		s.archiveHealth.cause = ""
+		s.archiveHealth.lastCause = cmp.Or(a.generationCause, s.archiveHealth.cause)
+		s.archiveHealth.cause, a.generationCause = "", ""
 	}
 	s.proposals.completeReads()
 }

@@ -29,7 +29,6 @@ type snapshotUploader struct {
 	logBytes   uint64 // archiveRecord.LogBytes
 	stateBytes uint64
 
-	scrubber *walarchive.Scrubber
 	// damage, unless it is nil, makes the next examineHead start a generation.
 	damage error
 }
@@ -54,15 +53,15 @@ func (a *archiver) advanceSnapshots() {
 	switch {
 	case !u.isLocated:
 		a.locateSnapshot()
-	case u.generation != a.generation && a.record.IsActive:
+	case u.generation != a.generation && a.generation != a.unfinishedGeneration:
 		a.reportArchiveDamage(errors.New("the snapshot in the archive is missing or corrupt"))
 	case u.generation != a.generation, u.isDue(&s.applied, &s.config.Limits):
 		a.uploadSnapshot()
 	case applied.IsActive:
-		if u.scrubber == nil {
-			u.scrubber = s.config.Archive.NewScrubber()
+		if a.scrubber == nil {
+			a.scrubber = s.config.Archive.NewScrubber(s.leaderTerm)
 		}
-		scrubber := u.scrubber
+		scrubber := a.scrubber
 		a.callSnapshotStore(scrubber.Step, func() { u.waitTicks = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)) })
 	}
 }
@@ -95,7 +94,7 @@ func (a *archiver) locateSnapshot() {
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) (err error) {
 		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrDamaged) {
-			return nil // The next snapshot replaces it.
+			return nil // advanceSnapshots treats it as missing.
 		}
 		return err
 	}, func() { a.recordSnapshot(snapshot) })
@@ -111,6 +110,9 @@ func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
 	if applied, err := rpc.Decode[appliedRecord](snapshot.Metadata); err == nil {
 		u.generation, u.index = snapshot.Generation, applied.Position.Index
 		u.logBytes, u.stateBytes = applied.Archive.LogBytes, uint64(snapshot.StateBytes)
+	}
+	if u.generation == a.unfinishedGeneration {
+		a.unfinishedGeneration = 0
 	}
 	if !a.record.IsActive {
 		a.awaitedCall = a.callCount + 1 // Its confirmation ends the suspension.

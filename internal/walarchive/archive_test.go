@@ -141,7 +141,7 @@ func TestSnapshotAndLogRoundTrip(t *testing.T) {
 		}
 		_, err = archive.ReadLog(t.Context(), 3, 9, 1<<20)
 		requireErrorIs(t, err, ErrPruned)
-		scrubber := archive.NewScrubber()
+		scrubber := archive.NewScrubber(0)
 		for range 30 {
 			requireErrorIs(t, scrubber.Step(t.Context()), nil)
 		}

@@ -152,5 +152,5 @@ func checkArchiveRoundTrip(t *testing.T, store walarchive.Store) {
 	if batch, err := archive.ReadLog(ctx, 1, 5, 1<<20); err != nil || batch.Previous.Index != 5 || batch.Last != head.Last {
 		t.Errorf("batch = %+v, %v, expected the entries 6 to 10", batch, err)
 	}
-	requireErrorIs(t, errors.Join(archive.CheckHead(ctx, head), archive.NewScrubber().Step(ctx)), nil)
+	requireErrorIs(t, errors.Join(archive.CheckHead(ctx, head), archive.NewScrubber(0).Step(ctx)), nil)
 }

@@ -27,7 +27,7 @@ func createCompleteArchive(t *testing.T) *MemoryStore {
 }
 
 func runScrubCycles(t *testing.T, archive *Archive) (err error) {
-	scrubber := archive.NewScrubber()
+	scrubber := archive.NewScrubber(0)
 	for step := 0; err == nil && step < 10; step++ {
 		err = scrubber.Step(t.Context())
 	}
@@ -255,7 +255,7 @@ func TestScrubberDelayLimitsItsRate(t *testing.T) {
 		testutil.RequireNoError(t, writer.AddPart(t.Context(), fmt.Sprint("part-", index), bytes.Repeat([]byte{index}, 4*minScrubBytesPerSecond)))
 	}
 	testutil.Must(writer.Commit(t.Context(), SnapshotInfo{Generation: 1, Index: 4}))
-	scrubber := archive.NewScrubber()
+	scrubber := archive.NewScrubber(0)
 	testutil.RequireNoError(t, scrubber.Step(t.Context()))
 	if delay := scrubber.GetDelay(); delay != 4*time.Second {
 		t.Errorf("the delay after one part is %v, expected 4s", delay)
@@ -300,7 +300,7 @@ func TestAppendNamesAnEmptiedOrOldBucket(t *testing.T) {
 func TestScrubberRepeatsALogThatGrowsBetweenAllSteps(t *testing.T) {
 	store := createCompleteArchive(t)
 	archive := newTestArchive(t, store, 1)
-	scrubber := archive.NewScrubber()
+	scrubber := archive.NewScrubber(0)
 	testutil.RequireNoError(t, scrubber.Step(t.Context()))
 	testutil.RequireNoError(t, store.Delete(t.Context(), listNames(store, "log")[3]))
 	var err error

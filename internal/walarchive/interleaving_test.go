@@ -209,7 +209,7 @@ func (w *interleaving) runRestorer(ctx context.Context, archive *Archive, _ *pau
 }
 
 func (w *interleaving) runScrubber(ctx context.Context, archive *Archive, _ *pausingStore) {
-	scrubber := archive.NewScrubber()
+	scrubber := archive.NewScrubber(0)
 	for ctx.Err() == nil {
 		w.requireExpected(scrubber.Step(ctx))
 	}

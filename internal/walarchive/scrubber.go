@@ -26,14 +26,19 @@ type Scrubber struct {
 	snapshot *Snapshot
 	// nextPartName is the cursor in the snapshot. It survives a new snapshot, so that a long cycle completes.
 	nextPartName string
+	// startFraction, in units of 2^-32, selects the part at which the first cycle starts.
+	startFraction uint64
 	// lastObject is the cursor in the log: the last verified object without its entries, or nil at the snapshot.
 	lastObject *logObject
 	// stepBytes is what the last step has read of the snapshot and the log, and snapshotBytes the size of all parts.
 	stepBytes, snapshotBytes int64
 }
 
-// NewScrubber returns a scrubber at the start of a cycle.
-func (a *Archive) NewScrubber() *Scrubber { return &Scrubber{archive: a} }
+// NewScrubber returns a scrubber that starts at a part determined by term; 0 selects the first. Fibonacci hashing spreads
+// consecutive terms evenly, so that leaders whose terms are shorter than a cycle still verify all parts between them.
+func (a *Archive) NewScrubber(term uint64) *Scrubber {
+	return &Scrubber{archive: a, startFraction: term * 0x9e3779b97f4a7c15 >> 32}
+}
 
 // Step verifies the head, the manifest and the next objects. It returns ErrDamaged only for corruption of the newest
 // generation, never for a race with pruning. An empty or suspended archive need not be complete, so it is not checked.
@@ -104,6 +109,9 @@ func (s *Scrubber) loadSnapshot(ctx context.Context) error {
 func (s *Scrubber) verifyParts(ctx context.Context) error {
 	parts := s.snapshot.parts
 	start, _ := s.snapshot.searchPart(s.nextPartName)
+	if s.startFraction != 0 {
+		start, s.startFraction = int(s.startFraction*uint64(len(parts))>>32), 0
+	}
 	// The caller waits at least a second between steps.
 	maxBytes := max(scrubStepBytes, s.snapshotBytes/int64(maxScrubCycle.Seconds()))
 	for index := start; index < len(parts); index++ {
