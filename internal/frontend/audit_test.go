@@ -13,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,6 +101,9 @@ func startAuditedNode(t *testing.T, isExhausted bool) *testNode {
 	node.config.Recorder = testutil.Must(audit.NewRecorder(audit.RecorderConfig{
 		SpoolDirectory: t.TempDir(), Now: time.Now, Logger: node.config.Logger, ListShards: func() []rpc.Caller { return []rpc.Caller{node.getShard(0)} },
 	}))
+	var sender sync.WaitGroup // It delivers the records that a slow shard has left on the disk.
+	sender.Go(func() { node.config.Recorder.Run(t.Context()) })
+	t.Cleanup(sender.Wait)
 	for isExhausted && node.config.Recorder.AdmitRecord(netip.IPv6Loopback(), 64) {
 	}
 	return node
@@ -137,8 +141,12 @@ func TestOnlyTheRecordOfARepeatedRevocationRequestNeedsABudget(t *testing.T) {
 		testutil.RequireNoError(t, node.recordRevocationRequest(e, isRevoked, 0, false))
 	}
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if count := len(node.listRecords(audit.KindRevocationRequested)); count != 1 {
-			return fmt.Errorf("the trail has %d requests, expected 1", count)
+		ids := map[string]bool{} // A retry repeats the ID.
+		for _, entry := range node.listRecords(audit.KindRevocationRequested) {
+			ids[entry.ID] = true
+		}
+		if len(ids) != 1 {
+			return fmt.Errorf("the trail has %d requests, expected 1", len(ids))
 		}
 		return nil
 	})
