@@ -28,3 +28,7 @@ With a corrupt part after about 400 others, the archive was still complete after
 |---|---|
 | Replicated, or stored in the archive | Bounds the cycle, but needs a stored format and periodic writes in an idle group. Rejected on paper. |
 | **Starts at a part given by a Fibonacci hash of the term** | Chosen. It needs no state, and short terms cover all parts between them. The 3 days are a bound only within one term. |
+
+## A mutation that survived
+The mutation "resumption without a snapshot" had been detected only because the old rule then started generations without end. It survived the new rule, and now has
+a direct test, `TestGenerationIsIncompleteUntilItHasASnapshot`.

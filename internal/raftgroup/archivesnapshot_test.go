@@ -56,6 +56,22 @@ func TestSnapshotDamagedDuringASuspensionStartsAGeneration(t *testing.T) {
 	}
 }
 
+func TestGenerationIsIncompleteUntilItHasASnapshot(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.ReplaceStore(walarchive.NewMemoryStore())
+	g.archive.InterceptCreate = func(_, name string, _ func()) bool { return strings.Contains(name, "/manifest/") }
+	g.waitUntil(5*time.Second, "the new generation has a log object", func() bool { return len(g.listObjectNames("/log/")) > 0 })
+	for range 20 {
+		g.commit(1)
+		g.Run(200 * time.Millisecond)
+		if status := g.findLeader().replica.Status().Archive; status.IsComplete {
+			t.Fatalf("the archive is complete without a snapshot: %+v", status)
+		}
+	}
+	g.archive.InterceptCreate = nil
+	g.checkArchiveHasEverything()
+}
+
 func TestOutageDuringARepairDoesNotReplaceItsCause(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.archive.ReplaceStore(walarchive.NewMemoryStore())

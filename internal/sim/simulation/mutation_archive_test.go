@@ -27,7 +27,10 @@ func listArchiveMutations() []mutation {
 		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "lacks a committed command"},
 		{"checksums of entries ignored", "raftgroup/wal/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
 		{"no suspension", "raftgroup/archiver.go", "(hasFailed || s.config.Archive == nil)", "hasFailed && false", raftTests, "TestFailedArchiveDelays", "timeout of"},
-		{"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "", raftTests, "TestArchiveBecomesComplete", "timeout of"},
+		{
+			"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "",
+			raftTests, "TestGenerationIsIncomplete", "complete without a snapshot",
+		},
 		{
 			"restart during a suspension confirmed", "raftgroup/apply.go", "if startsHistory && !applied.Archive.IsActive {", "if false {",
 			raftTests, "TestRestartDuringASuspension", "began during a suspension",
