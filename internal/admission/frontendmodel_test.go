@@ -43,6 +43,8 @@ type frontendModel struct {
 	// load and floodLoad are multiples of the capacity, from 1,000 accounts and from one.
 	load, floodLoad float64
 	isRetrying      bool
+	// orderTimeout is modelOrderTimeout if it is 0.
+	orderTimeout time.Duration
 	// Calls wait for the end of an outage. During cpuShortage other work takes half of the CPU time.
 	shardOutage, sequencerOutage, cpuShortage interval
 	// measured selects the arrivals and deliveries that count.
@@ -85,12 +87,13 @@ func (m *frontendModel) getDeliveredFraction() float64 {
 // run raises the load over 5 s, and returns once every measured order has ended.
 func (m *frontendModel) run() {
 	const rampTime = 5 * time.Second
+	m.orderTimeout = cmp.Or(m.orderTimeout, modelOrderTimeout)
 	m.gate, m.random, m.timers = NewGate(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
 	m.gate.retries.hashKey = func(key requestKey) uint64 { return hashWithoutSeed(key.client.Account, key.payload) }
 	m.gate.priorities.hashStep = func(step Step) uint64 { return hashWithoutSeed(uint64(step.Number), step.Order[:]) }
 	accounts := rand.NewZipf(m.random, 1.01, 1, 999)
 	m.scheduleTick()
-	for dueCount := 0.0; m.elapsed < m.measured.end+modelOrderTimeout; m.elapsed += time.Millisecond {
+	for dueCount := 0.0; m.elapsed < m.measured.end+m.orderTimeout; m.elapsed += time.Millisecond {
 		dueCount += (m.load + m.floodLoad) * float64(ordersPerSecond) / 1000 * min(m.elapsed.Seconds()/rampTime.Seconds(), 1)
 		for ; dueCount >= 1; dueCount-- {
 			if m.random.Float64()*(m.load+m.floodLoad) < m.load {
@@ -179,7 +182,7 @@ func (m *frontendModel) openConnection(order *modelOrder) {
 	m.addJob(modelRefusalCost, func() {
 		m.submitWork(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: modelHandshakeEstimate, Connection: order.connection}, func(admitted bool) {
 			switch waitTime := m.elapsed - order.requestTime; {
-			case m.elapsed-order.arrivalTime > modelOrderTimeout:
+			case m.elapsed-order.arrivalTime > m.orderTimeout:
 			case admitted && waitTime < modelRequestTimeout:
 				m.addJob(modelHandshakeCost, func() { m.sendRequest(order, 0) })
 			default:
@@ -231,7 +234,7 @@ func (m *frontendModel) handleRefusal(order *modelOrder, index int, work *Work) 
 	waitTime := m.elapsed - order.requestTime
 	m.longestRequest = max(m.longestRequest, waitTime)
 	order.requestTime = m.elapsed + time.Duration(work.SelectRetryAfter(waitTime, m.random.Uint32()))*time.Second
-	if m.isRetrying && order.requestTime-order.arrivalTime < modelOrderTimeout {
+	if m.isRetrying && order.requestTime-order.arrivalTime < m.orderTimeout {
 		m.addTimer(order.requestTime, func() { m.sendRequest(order, index) })
 	} else {
 		m.idleConnections = append(m.idleConnections, order.connection)
@@ -244,7 +247,7 @@ func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 		m.gate.EndOrder(order.client)
 	}
 	switch latency := m.elapsed - order.arrivalTime; {
-	case latency > modelOrderTimeout: // The client has closed its connection.
+	case latency > m.orderTimeout: // The client has closed its connection.
 	case index < modelRequestCount-1:
 		m.gate.GrantCredit(order.id, 0)
 		m.sendRequest(order, index+1)

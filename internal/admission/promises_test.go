@@ -129,6 +129,16 @@ func TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall(t *testing.T) {
 	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.88, Max: 0.95})
 }
 
+// A client that times out closes its connection, so its next order also needs a handshake.
+func TestShortClientTimeoutsSustainNoBacklog(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.orderTimeout, model.cpuShortage = 2*time.Second, newFault(5*time.Second)
+	model.measured = interval{start: model.cpuShortage.end + 5*time.Second, end: model.cpuShortage.end + 15*time.Second}
+	model.run()
+	testutil.RequireNoError(t, model.checkOnTimeFraction(0.99))
+}
+
 // This is how the scenario slow-mirror misses its p99. The model needs no mirror for it.
 func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
 	t.Parallel()
