@@ -47,6 +47,8 @@ type frontendModel struct {
 	orderTimeout time.Duration
 	// Calls wait for the end of an outage. During cpuShortage other work takes half of the CPU time.
 	shardOutage, sequencerOutage, cpuShortage interval
+	// pollPeriod spreads the downloads after sequencerOutage, as a frontend's Retry-After does.
+	pollPeriod time.Duration
 	// measured selects the arrivals and deliveries that count.
 	measured interval
 
@@ -226,7 +228,9 @@ func (m *frontendModel) getReplyTime(index int) time.Duration {
 	if index != finalizeIndex {
 		return replyTime
 	}
-	replyTime += m.sequencerOutage.getRemainder(replyTime)
+	if remainder := m.sequencerOutage.getRemainder(replyTime); remainder > 0 {
+		replyTime += remainder + time.Duration(m.random.Int64N(int64(m.pollPeriod)+1))
+	}
 	return replyTime.Truncate(modelRoundInterval) + modelRoundInterval + 5*callTime
 }
 

@@ -105,6 +105,16 @@ func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
 	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.8, Max: 0.86})
 }
 
+// The scenario mirror-backlog misses by less, because a renewal costs more beside its download than an order of the model.
+func TestKnownIssueDownloadsAfterALongOutageMakeLaterOrdersLate(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.sequencerOutage, model.pollPeriod, model.orderTimeout = newFault(30*time.Second), 24*time.Second, 90*time.Second
+	model.measured = interval{start: model.sequencerOutage.end, end: model.sequencerOutage.end + 30*time.Second}
+	model.run()
+	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.85, Max: 0.89})
+}
+
 func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
 	t.Parallel()
 	model := newPeakLoadModel()
