@@ -19,3 +19,26 @@ Runs of 8 s on 100,000 certificates had given 2,109 to 2,189 on another such mac
 A third run on it missed 12% of its orders while the host withheld CPU time. On a starved machine the socket loop also delivered less than the runtime's poller, so that run may show a weakness and not only noise.
 
 The next leads are the fixed cost of a Raft entry, and the 10 calls to shards that an order makes in sequence. Both also decide the pooled p99.
+
+All runs of that comparison:
+
+| Version | Population | CPU per certificate, µs | Frontends | Shards | Readers | Others | p50, s | p99, s | Peak MiB of a node |
+|---|---|---|---|---|---|---|---|---|---|
+| 27178a7 | 10 million | 2,485, 2,311, 2,451 | 1,597 | 587 | 55 | 212 | 0.67 | 4.6, 4.6, 4.7 | 698 |
+| 27178a7 | 100,000 | 3,016, 2,265, 2,326 | | | | | 0.68 | **12% missed**, 4.6, 4.6 | 867 |
+| 72de1a0 | 10 million | 3,981, 3,826, 4,114 | 2,200 | 946 | 665 | 136 | 1.04 | 5.7, 5.6, 5.6 | 940 |
+| 27178a7 | None: new pooled orders | 1,486, 1,340, 1,253 | | | | | 0.34 | 0.51, 0.44, 0.47 | 572 |
+| 72de1a0 | The same | 1,303, 1,219, 1,301 | | | | | 0.45 | 0.64, 0.63, 0.62 | 549 |
+
+## After the work on those leads
+
+782cc01 has [cheaper entries](raft-entry-cost.md), [direct reads](shard-point-reads.md), a [longer period in a storm](order-calls.md), and the audit trail. The same comparison met a contended host. Each pair is one round:
+
+| Withheld CPU seconds: 72de1a0, 782cc01 | A renewal, µs | Ratio | A pooled order, µs | Ratio |
+|---|---|---|---|---|
+| 160, 14 | 4,923 (overloaded), 2,194 | 0.45 | 1,407, 1,330 | 0.95 |
+| 502, 93 | 6,033 (overloaded), 2,451 | 0.41 | 1,769, 1,482 | 0.84 |
+| 73, 68 | 4,252, 2,604 | 0.61 | 1,449, 1,463 | 1.01 |
+
+The ratio of the medians is 0.498, which would meet the target, but it only shows that an overloaded server wastes CPU time. The quietest run, against the 3,981 above from another machine, gives 0.55.
+The p99 rose from 4.6 to 5.2 s or more, of which the longer period explains 0.35 s.
