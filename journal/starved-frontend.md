@@ -47,3 +47,9 @@ The wait is measured from 0.02 cores, in every role. `TestStarvedProcessIsNotTak
 The run that missed 12% had frontends of 3 cores each. It was not reproduced, and this cause explains it only if the host withheld nearly all of their time.
 
 **The loop stays.** Without it a frontend takes [13% more CPU time](frontend-switches.md), which matters most near saturation.
+
+## The backlog with a timeout of 2 s
+
+The lack of a recovery in the first comparison was not reproduced with the generator on cores of its own. The servers had 2 cores, which 12 busy processes shared for 2.5 s. At 1,100 and at 1,500 pooled orders/s,
+with 73 and 86% of those cores in use, 3,035 and 6,369 orders timed out, and the full rate was back within 4 s of the starvation's end, in one run each. The gate's model also recovers within 5 s, up to 95% load
+(`TestShortClientTimeoutsSustainNoBacklog` has 80%), and serving the newest first changed nothing there. In that comparison the generator shared the 4 cores, so its own handshakes may have sustained the deficit; that was not tested.
