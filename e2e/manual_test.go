@@ -23,6 +23,7 @@ func listAnchors(page string) (anchors []string) {
 func TestManualLinksResolve(t *testing.T) {
 	pages, err := filepath.Glob("../docs/*.md")
 	testutil.RequireNoError(t, err)
+	pages = slices.Concat(pages, testutil.Must(filepath.Glob("../journal/*.md")), testutil.Must(filepath.Glob("../journal/fixes/*/*.md")))
 	relativeLink := regexp.MustCompile(`\]\(([\w./-]*)(?:#([\w-]+))?\)`)
 	for _, page := range append(pages, "../README.md", "../CONTRIBUTING.md") {
 		for _, link := range relativeLink.FindAllStringSubmatch(readText(t, page), -1) {

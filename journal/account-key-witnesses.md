@@ -2,7 +2,7 @@
 
 ## Problem
 
-A finalization [reads the key index](account-key-certified.md) to prove that no account has the CSR's key. That index had one copy, so while one of N shards was down,
+A finalization [reads the key index](fixes/acme/account-key-certified.md) to prove that no account has the CSR's key. That index had one copy, so while one of N shards was down,
 1 in N finalizations on all other shards got 503.
 
 ## Options

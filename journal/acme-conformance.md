@@ -54,7 +54,7 @@ RFC 8555, Section 11.1 forbids the key of "any known account key pair". Boulder 
 | Compare with the frontend's cached accounts | none, but the answer depends on the frontend |
 | A Bloom filter on each frontend that follows the shards' claims; read only on a match | one SHA-256, which the blocked keys need anyway, and 46 ns; but it lags |
 
-**Choice.** The read. The filter came first, and [let new keys pass](account-key-certified.md).
+**Choice.** The read. The filter came first, and [let new keys pass](fixes/acme/account-key-certified.md).
 
 ## Debian weak keys
 

@@ -18,7 +18,7 @@ the pause, plus 1 to 4 s since the last confirmation, plus the election. That is
 
 The wait applies only while the list is 20 to 24 s old, so a long outage still gets cheap, immediate refusals. It precedes the account's lookup, whose lease of 2 s it could outlast.
 
-Beyond that, no design keeps both promises unless a block waits for the shards: a frontend and a shard that are cut off together [receive the same messages](blocked-account-key.md) as in an outage of the sequencer.
+Beyond that, no design keeps both promises unless a block waits for the shards: a frontend and a shard that are cut off together [receive the same messages](fixes/revocation/blocked-account-key.md) as in an outage of the sequencer.
 So orders continue for 75 s without mirrors, but only for about 20 s without the sequencer.
 
 **Tests.** `TestOutdatedBlockedKeysAllowOnlyFinalizedOrders` has its original 20 s again. `TestOrderWaitsForTheConfirmationOfBlockedKeysAfterAnOutage`, `TestKeyThatIsBlockedWhileItsRequestWaitsIsRefused`.

@@ -52,7 +52,7 @@ frontend needed, which only the kernel divides. `--log-cpus` separates them, as 
 | 127.0.0.1, the CA's own | 99.8% | none failed |
 | 13,750 addresses | 66%, and 100% once the CA's address skipped the gate | 53% and 73% failed; the probe then probably holds over 8 connections and is the largest holder |
 
-Left to [a second listener](ca-shares-its-address.md): clients that saturate a mirror's CPU from the CA's own address. `greedy-mirrors-all --short --greedy-addresses 0`
+Left to [a second listener](fixes/overload/ca-shares-its-address.md): clients that saturate a mirror's CPU from the CA's own address. `greedy-mirrors-all --short --greedy-addresses 0`
 delivered nothing from the change of leader until they left, probably because a new connection is evicted before its turn.
 
 ## Dropping connection attempts

@@ -1,4 +1,4 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
+> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). The product reads the list in a later form ([further-mirrors.md](further-mirrors.md), [mirror-of-many-cas.md](mirror-of-many-cas.md)).
 
 # Chrome's list of cosigners
 

@@ -69,7 +69,7 @@ Chrome's policy allows 10 days for a validation, and the 8 hours for CAA stay as
 ## Cost
 A shard commits at most one more command per second, and reads fail while it cannot commit. The rules above revoke some certificates that
 58bd425 would have delivered. Refusing every expired certificate was tried and undone, because the manual promises downloads after the expiry.
-They end with the order, [after 10 days](download-ended-before-its-order.md).
+They end with the order, [after 10 days](fixes/acme/download-ended-before-its-order.md).
 
 ## Also found
 The first three are from runs on the unreleased branch.

@@ -1,4 +1,4 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
+> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). [frontend-roofline.md](frontend-roofline.md) says which of the reviewed parts the product has.
 
 # Review of the fast paths
 

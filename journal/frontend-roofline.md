@@ -101,7 +101,7 @@ I had argued that a tick between two frames is free. It costs about 25 ms, proba
 five requests, most of it in calls that follow each other.
 
 In an earlier series beside a full test run, one run with ticks of 10 ms collapsed: half of the orders passed their timeout of 2 s, and their clients' new handshakes kept the cores full. Starving the cores
-for 2.5 s on purpose did the same to the poller and to the loop, twice each. Of 20,031 orders the poller delivered 4,146 and 5,058, and the loop 3,716 and 1,697, so the loop seemed worse in that state. [It is not](starved-frontend.md).
+for 2.5 s on purpose did the same to the poller and to the loop, twice each. Of 20,031 orders the poller delivered 4,146 and 5,058, and the loop 3,716 and 1,697, so the loop seemed worse in that state. [It is not](fixes/overload/starved-frontend.md).
 
 ## The generator
 
@@ -116,5 +116,5 @@ The rest is flat: handshakes 21%, system calls 17%, CSRs 9%, request signatures 
 | Session tickets, a shorter chain | No recorded client resumes. The chain is the operator's. |
 | Recognizers for the usual http-01 response, JWS and newOrder payload, and an own decoder of HTTP/2 header blocks | The libraries' parts have 1.3, 1.4, 0.8 and 1.4% of the profile, and each would be a second parser of hostile input. [fast-path-review.md](fast-path-review.md) removed three of them for that reason. |
 | UDP segmentation offload | `sendmmsg` has 1%, and only names of equal length would gain. |
-| Answering a challenge without reading its authorization | That read is the fix of [challenge-returned-to-pending.md](challenge-returned-to-pending.md). |
+| Answering a challenge without reading its authorization | That read is the fix of [challenge-returned-to-pending.md](fixes/validation/challenge-returned-to-pending.md). |
 | The account key check during the CAA lookups, and a challenge's read during its rate limit check | Each would save one call of 12 to 20 ms and no CPU time. A job could then store its start before a check that must leave the order unchanged. |

@@ -1,4 +1,4 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
+> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). The product has [incidents](incidents.md) and [rules](rules-on-every-account-shard.md) in a later form.
 
 # Incident tools
 

@@ -35,7 +35,7 @@ The earlier monitor compares the list only with CRL entries, so by its source it
 
 ## Revoking in parts
 
-[A range](mass-replacement-revoked-too-early.md) that is revoked in parts counts one replacement twice, because revoked certificates are skipped. In an incident a revoked member
+[A range](fixes/revocation/mass-replacement-revoked-too-early.md) that is revoked in parts counts one replacement twice, because revoked certificates are skipped. In an incident a revoked member
 keeps needing its own replacement, so `--replaced` can be repeated (`TestRevokedMemberKeepsItsReplacement`).
 
 ## Selection

@@ -34,7 +34,7 @@ after 2 ms, and has up to 8. Three alternating runs of 6 s at 5,000 pooled order
 | `GetKeyClaim` | Overlap it with the CAA lookups | **Built.** The request starts the job and then checks the key itself, so no further goroutine runs. The job stores and charges nothing before that result. The first version did this in every request, so repeating a refused CSR caused any number of lookups; now only an order's first request does. |
 | The denied `CreateOrder` | Charge the account first, if its last order was no renewal | A renewal would hold a part of an allowance from which it is exempt, and keep it after a crash. A concurrent new order could then get a wrong 429. |
 | | Overlap it with the checks on other shards | With 2 shards, the orders that wait longest have no separate check. |
-| The challenge's `GetAuthorization` | Use the frontend's copy of the order | A challenge that has failed at another frontend would be [tried again](challenge-returned-to-pending.md). |
+| The challenge's `GetAuthorization` | Use the frontend's copy of the order | A challenge that has failed at another frontend would be [tried again](fixes/validation/challenge-returned-to-pending.md). |
 | | Overlap it with the hold | It saves a new name 10 ms and a renewal nothing. A repeated request would then add and refund a hold under the ID of a validation that runs elsewhere. Not built. |
 | The first `GetAuthorization` | Answer from the copy | Polls are linearizable. The nonce does not prove that the client has sent no other request since. |
 | The domain's charge | Overlap it with the CAA lookups | An order that fails would hold the domain's allowance for up to 10 s, instead of one commit. |

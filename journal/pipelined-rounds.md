@@ -109,5 +109,5 @@ A mirror's signatures are a third of its CPU time. CIRCL signs in 0.32 ms instea
 ## What the simulation found
 No violation by the new rounds in 3,400 seeds of all kinds, nor in 1,650 more and 320 rollback seeds on the final code. But new schedules reached three older cases. One of 900 archive seeds gave an order two leaves, because a shard that was rolled back
 with its archive finalized orders before its history was checked. One rollback seed restored a backup without the record of some abandoned entries, which its stand-in for a reader took for a falling size. One of 80 rollback seeds with an archive halted: an override during a round, beside a reader that had been down during a move to the next log. The rule for
-[an empty reader](restore-without-halt-changed-a-landmark.md) had counted any reader without the current log. It now needs a reader without any log, as the manual says. A reader on a disk from
+[an empty reader](fixes/recovery/restore-without-halt-changed-a-landmark.md) had counted any reader without the current log. It now needs a reader without any log, as the manual says. A reader on a disk from
 before the move is thereby no longer noticed, like one on any other old disk.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two frontends [counted each subject](rate-limits-lapsed.md), with their own replication. Reviews (model-labelled) found six faults:
+Two frontends [counted each subject](fixes/acme/rate-limits-lapsed.md), with their own replication. Reviews (model-labelled) found six faults:
 
 | Fault | Cause |
 |---|---|
@@ -64,7 +64,7 @@ When that counter is full, the order only loses its exemption. Names of another 
 of name sets that anyone could order three times each.
 
 A revocation makes a certificate due, and a subscriber can revoke at will. Such a replacement therefore meets the limits at finalize first. If one would reject it, it passes,
-and its record says so, which ends the [loop](revocation-loop-passed-limits.md), now also with changing names. That alone would reject the replacement after the operator's second revocation in a row, so a
+and its record says so, which ends the [loop](fixes/revocation/revocation-loop-passed-limits.md), now also with changing names. That alone would reject the replacement after the operator's second revocation in a row, so a
 revocation now records whether the operator made it. Such a replacement always passes.
 
 A later review (model-labelled) still found a loop: replace a revoked certificate with new names, renew those, and revoke the renewal, whose record has no such mark.

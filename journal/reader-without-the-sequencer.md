@@ -10,7 +10,7 @@ covers a disk that hangs. Counting every failed copy was rejected: under load, t
 
 | Option | Result |
 |---|---|
-| Serve everything on the disk | [Served a CRL without an acknowledged revocation](reader-served-old-crls.md). |
+| Serve everything on the disk | [Served a CRL without an acknowledged revocation](fixes/revocation/reader-served-old-crls.md). |
 | A majority of the readers' disks agree | Two readers that return from one backup confirm each other. |
 | A quorum of mirrors has no larger checkpoint | Proves the checkpoint, but not landmarks or CRLs. Not built. |
 | Copy from a peer that is ahead | A second source for entries, events and CRLs, to serve what that peer serves already. Not built. |

@@ -1,4 +1,4 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
+> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). The product has [summaries](renewal-summaries.md) in a later form.
 
 # The reader's cost of a renewal
 

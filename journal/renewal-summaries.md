@@ -75,7 +75,7 @@ Counted over 7,151 certificates of the renewal storm, with 1.8 names each. A bat
 | Call | Per certificate | Why it stays |
 |---|---|---|
 | `GetAuthorization` for a fetch or poll | 2.4 | Another frontend may have advanced it, and a status must never go back. |
-| `GetAuthorization` before a challenge | 1.9 | The cached order was used once, and [returned a challenge to `pending`](challenge-returned-to-pending.md). |
+| `GetAuthorization` before a challenge | 1.9 | The cached order was used once, and [returned a challenge to `pending`](fixes/validation/challenge-returned-to-pending.md). |
 | `RecordValidation` | 2.0 | The result, and the start of a slow validation |
 | `CreateOrder`, `FinalizeOrder` | 2.0 | |
 | `GetKeyClaim` | 0.95 | The certificate's key must not be an account's. |

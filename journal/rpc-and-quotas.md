@@ -15,7 +15,7 @@ is not silence, and it counts its own checks, not time, so a pause of the own pr
 
 ## Rate limits
 
-The choice below [let limits lapse](rate-limits-lapsed.md), and the CA now asks the owner.
+The choice below [let limits lapse](fixes/acme/rate-limits-lapsed.md), and the CA now asks the owner.
 
 **Problem.** A limit must hold across all frontends without adding a call to newOrder. These options were costed, not built:
 

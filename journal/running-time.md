@@ -1,7 +1,7 @@
 # Deletion waits for running time
 
 **Problem.** A step of all wall clocks by 43 days gives every node the same inputs as 43 days without power. Each earlier fix compared one more wall clock, and each left a
-case open: [batch records](clocks-ahead-deleted-revocations.md), [entries](clocks-ahead-pruned-entries.md), and [full disks](all-disks-full-never-pruned.md), which the second clock itself caused.
+case open: [batch records](fixes/revocation/clocks-ahead-deleted-revocations.md), [entries](fixes/storage/clocks-ahead-pruned-entries.md), and [full disks](fixes/storage/all-disks-full-never-pruned.md), which the second clock itself caused.
 Shards had the same bug without a known issue. Their expiry clock could run at twice the real rate, or faster with changes of leader, and a record from a clock that was behind
 was deleted early by that offset.
 

@@ -1,7 +1,7 @@
 # Runs under load before and after the fixes of admission
 
 The method is that of [performance.md](../docs/performance.md#one-machine). **The machine was not quiet**, and its time allowed three runs only of the shorter scenarios. Every run recovered,
-gave no wrong answer, and passed each history check but `latency`. "Relay" is 2755d8b with [the readers' relay](cut-off-frontend-made-orders-late.md), and "gate" is
+gave no wrong answer, and passed each history check but `latency`. "Relay" is 2755d8b with [the readers' relay](fixes/overload/cut-off-frontend-made-orders-late.md), and "gate" is
 32bbff7 before its last rebases.
 
 | Scenario | Build | Capacity/s | Within 10 s, % | Unanswered after 8 s | Other results |

@@ -57,7 +57,7 @@ What (b) takes from (a) is the compact index. Writing an open order only once, a
 | A table that names the record's offset | 6 to 8 bytes a record, and Pebble has no read by offset. |
 | Rebuilding the tables from the keys at a start | 96 million keys. A closed generation stores 6 bytes of each hash instead. |
 
-A mark now lasts 10 days from its own order, instead of as long as the issuance record. It [never counted](old-certificate-replaced-repeatedly.md) after that order's deletion.
+A mark now lasts 10 days from its own order, instead of as long as the issuance record. It [never counted](fixes/acme/old-certificate-replaced-repeatedly.md) after that order's deletion.
 
 **Counters** are 12-byte slots outside the heap: 7 bytes of the key, the number of the interval, and the second of the expiry. The fraction of that second follows from the interval, so
 nothing is rounded, and a record that does not fit goes to a map. That is 15 to 21 bytes each instead of 45, or 90 between collections. Putting them into the index would take 5, but then a repeated

@@ -26,7 +26,7 @@ Pebble 8%. On an overloaded machine, one low-priority process with 16 threads ra
 | 1 of 85,253 | A delayed duplicate of a download's first request reached its restarted source. The replica installed chunks of two snapshots, and its state was wrong. | Chunks carry their applied index. |
 | 3 of 85,253 | A shard used its leader state after a failed read had ended the leadership, and panicked. | A check after the read. |
 | 2 of 85,253 | The only replica at the floor was repairing its log store from replicas that needed a leader to apply those entries. | It reports an empty log meanwhile. |
-| 3 of 85,253 | Two replicas were damaged at once, because the injector's scan missed a flipped bit in a table, probably in its Bloom filter. The group stopped, safely. | The injector was wrong: it damaged no second replica after flipping a bit in a table, until [the replicas were fixed](latent-state-damage.md). |
+| 3 of 85,253 | Two replicas were damaged at once, because the injector's scan missed a flipped bit in a table, probably in its Bloom filter. The group stopped, safely. | The injector was wrong: it damaged no second replica after flipping a bit in a table, until [the replicas were fixed](fixes/storage/latent-state-damage.md). |
 
 The wrong state appeared once in 85,253 seeds, and only the final comparison of replicas showed it.
 

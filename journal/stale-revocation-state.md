@@ -24,7 +24,7 @@ Within the limits an answer can still be stale. In a recorded history with 61 fa
 in 1,666, and 3 of 1,278 renewal windows ignored a revocation from about 4 s before. Closing that gap needs either the leader for each request, which ends
 renewal information in every election, or a revocation that waits out the lease of each silent reader and frontend. Neither was built.
 
-For blocked keys, each way to close it gives up another promise; [blocked-account-key.md](blocked-account-key.md) later closed it for issuance. A frontend that is cut off sees the same as in an outage of the sequencer.
+For blocked keys, each way to close it gives up another promise; [blocked-account-key.md](fixes/revocation/blocked-account-key.md) later closed it for issuance. A frontend that is cut off sees the same as in an outage of the sequencer.
 
 | Option, on paper | What it ends |
 |---|---|

@@ -55,7 +55,7 @@ The cut showed two faults that no scenario on one machine had shown:
 - The requests to the mirrors that were in flight stayed in TCP's retransmission backoff until their timeout of 15 s, although a probe had reached the mirrors 5 s earlier.
 - `Retry-After` had grown so early that orders finished up to 17 s after the log's return, and 1,865 reached their timeout of 30 s.
 
-Both are fixed ([mirrors](mirror-path-outage.md), [polls](work-during-an-outage.md)), and were measured again only on one machine.
+Both are fixed ([mirrors](fixes/mirrors/mirror-path-outage.md), [polls](work-during-an-outage.md)), and were measured again only on one machine.
 
 The check of all 776,801 leaves and three runs passed, with the second run excused from `latency`, except for `copies-agree`. That was my script: it stopped the recording proxies while the slow mirror still lagged, so
 that mirror never got its last checkpoint. With its proxy restarted, it passed after 8 s. The script now stops them after the copies agree. A second run also failed on the first one's history file.

@@ -116,5 +116,5 @@ My mistakes, which cost about 60 core-hours:
 The run of 240 s read 20,000 orders per generator again instead of 100,000, to save two minutes. No budget was left to repeat the
 800 s on the final code. Since 5a332ae the gate grows faster after a pause, and downloads are read off a shard's loop.
 
-Polls of old orders were [then](old-order-polls.md) still read on the loop. 17,000 of them a second, for random orders of the storm, blocked one shard's loop for
+Polls of old orders were [then](fixes/overload/old-order-polls.md) still read on the loop. 17,000 of them a second, for random orders of the storm, blocked one shard's loop for
 over a second three times, and each time the callers moved to another replica.

@@ -34,6 +34,6 @@ that rule found a deadlock: a damaged oldest segment cannot be read, so it is no
 cannot be repaired; and a mirror with a damaged segment does not cosign. Such a segment now goes with its successor.
 
 A mirror could find the CA's minimum index by itself. It does not, because a CA could then make an emptied mirror cosign
-entries that it never saw. (It now does, with the word of its peers: [mirror-behind-minimum-index.md](mirror-behind-minimum-index.md).)
+entries that it never saw. (It now does, with the word of its peers: [mirror-behind-minimum-index.md](fixes/mirrors/mirror-behind-minimum-index.md).)
 
 Both features are off by default. Pruning is irreversible and needs a published policy; an archive needs a bucket.

@@ -20,11 +20,11 @@ the diversion stays (`TestKnownIssueDivertedOrderReusesNoAuthorization`).
 **Attempt.** I built the 503 again. The frontend cannot tell which orders have an authorization on the silent shard, so it must refuse all of that shard's, and
 `TestShardThatIsDownStopsOnlyTheRequestsThatNeedIt` and `TestNewOrdersAvoidOrRelayAroundAnUnreachableShard` failed. That is the bug of this entry, so it was not kept.
 
-**What remains.** Accounts on the stopped shard cannot order. And since [a finalization reads the key's shard](account-key-certified.md), half of the remaining
+**What remains.** Accounts on the stopped shard cannot order. And since [a finalization reads the key's shard](fixes/acme/account-key-certified.md), half of the remaining
 finalizations get 503 if one of two shards is down, until the client tries another key. With clients that keep their key, the share of orders that complete is
 thus no higher than before. Only a second copy of the key index could change that, and every registration would have to wait for it.
 
-[The sequencer's copy of the accounts](shard-rollback-lost-accounts.md) cannot serve. A shard that is cut off from the sequencer and from one frontend still registers keys through another, and
+[The sequencer's copy of the accounts](fixes/recovery/shard-rollback-lost-accounts.md) cannot serve. A shard that is cut off from the sequencer and from one frontend still registers keys through another, and
 looks dead to the first two, which would then certify such a key. Either registrations go on without the sequencer, or finalizations without the key's shard. The copy also lacks the keys from
 before an upgrade and those that a restore of the sequencer has lost, so it would need a proof of completeness too.
 

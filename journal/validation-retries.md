@@ -2,8 +2,8 @@
 
 **Problem.** Six known issues had one cause: the validator decided, for each timeout, whether the CA or the site was at fault. It had
 grown link samples, two recursion monitors for each resolver, a liveness probe every 100 ms and a history of IPv6 use. Each rule fixed one case and left or
-caused another ([uplink](uplink-outage-failed-challenges.md), [short outage](short-uplink-outage-fails-a-challenge.md), [restart](resolver-restart-blamed-a-slow-domain.md),
-[IPv6](ipv6-outage-at-the-start.md)).
+caused another ([uplink](fixes/validation/uplink-outage-failed-challenges.md), [short outage](fixes/validation/short-uplink-outage-fails-a-challenge.md), [restart](fixes/validation/resolver-restart-blamed-a-slow-domain.md),
+[IPv6](fixes/validation/ipv6-outage-at-the-start.md)).
 
 **No design can attribute a timeout.** A router of the CA that drops the packets for one network, and that network's own router, give
 the same packets to every probe. Only time separates them. A site that is broken must get its answer before stock clients give up, for which we allow 20 s. So

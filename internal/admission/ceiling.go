@@ -13,7 +13,7 @@ const (
 
 // rateCeiling keeps the rate of requests near its recent peak during a sustained overload. When a shard or the sequencer
 // stalls, the CPU is idle, and its budget would admit all that is offered. The later steps of those orders
-// would then displace the new orders of every client for seconds (journal/flood-after-a-stall.md).
+// would then displace the new orders of every client for seconds (journal/fixes/overload/flood-after-a-stall.md).
 type rateCeiling struct {
 	sampleStart, lastTick     time.Time
 	admittedCost, offeredCost time.Duration // since sampleStart

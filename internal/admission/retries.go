@@ -14,7 +14,7 @@ const (
 	// retryBurstPerCPU. More would let a flood starve first attempts.
 	retryShareDivisor, retryBurstPerCPU = 5, 200 * time.Millisecond
 	// From lateAge after its first attempt an order cannot finish within 10 s, and no longer goes ahead. After
-	// maxAttemptAge it counts as new (journal/late-orders-sustained-the-backlog.md).
+	// maxAttemptAge it counts as new (journal/fixes/overload/late-orders-sustained-the-backlog.md).
 	lateAge, maxAttemptAge = 7 * time.Second, time.Minute
 )
 

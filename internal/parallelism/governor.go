@@ -17,7 +17,7 @@ const (
 	idleSampleInterval = 100 * time.Millisecond
 	idleUsage          = 0.2
 	// A process that gets no core also uses little CPU time, so only the delay tells it from an idle one. That is
-	// measured from minMeasuredUsage cores (journal/starved-frontend.md).
+	// measured from minMeasuredUsage cores (journal/fixes/overload/starved-frontend.md).
 	minMeasuredUsage = 0.02
 
 	// One sample with more queueing than maxDelay is a burst, such as the certificates of one round.

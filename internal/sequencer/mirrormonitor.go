@@ -22,7 +22,7 @@ const (
 
 // stallDetector finds a leader whose uploads fail although its probes succeed. Followers upload nothing, so only another
 // leader can show whether the replica or the mirrors are at fault. In the latter case all replicas become unfit in turn, and
-// the doubling penalty makes handovers rare (journal/leader-with-failing-uploads.md). Its times are monotonic.
+// the doubling penalty makes handovers rare (journal/fixes/replication/leader-with-failing-uploads.md). Its times are monotonic.
 type stallDetector struct {
 	lastHealthyTime time.Duration
 	penalty         time.Duration // the last one; 0 after a certified round

@@ -24,7 +24,7 @@ const (
 
 // compactionPacer is a file system that spreads compactions over time. All replicas apply the same commands, so they
 // would otherwise compact together at full speed, and take CPU time and disk bandwidth from requests for seconds
-// (journal/background-work-in-step.md). Each flush halves the pause if a compaction is running, and otherwise doubles
+// (journal/fixes/replication/background-work-in-step.md). Each flush halves the pause if a compaction is running, and otherwise doubles
 // it. Compactions therefore keep up with any rate of writes, and take at most about half of the time.
 type compactionPacer struct {
 	vfs.FS
