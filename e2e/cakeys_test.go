@@ -24,7 +24,7 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// The tests in this file follow "Change the CA key" in docs/keys.md.
+// The tests in this file follow "Change the CA key" in docs/operation/keys.md.
 
 const oldCAID, newCAID, spareCAID = "32473.1", "32473.3", "32473.4"
 

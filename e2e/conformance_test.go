@@ -30,5 +30,5 @@ func TestManualNamesExistingTests(t *testing.T) {
 }
 
 func listManualPages() []string {
-	return append(testutil.Must(filepath.Glob("../docs/*.md")), "../README.md")
+	return slices.Concat(testutil.Must(filepath.Glob("../docs/*.md")), testutil.Must(filepath.Glob("../docs/*/*.md")), []string{"../README.md"})
 }

@@ -30,7 +30,7 @@ func TestDeploymentPage(t *testing.T) {
 }
 
 // prepareDeployment returns a directory with the layout of an unpacked release archive, and the sh blocks of
-// docs/deployment.md. The directory also holds the network's root zone, which includes records.
+// docs/operation/deployment.md. The directory also holds the network's root zone, which includes records.
 func prepareDeployment(t *testing.T, records ...string) (archive string, blocks []string) {
 	for _, program := range []string{"ip", "nsenter", "unbound"} {
 		testutil.RequireProgram(t, program)
@@ -47,7 +47,7 @@ func prepareDeployment(t *testing.T, records ...string) (archive string, blocks 
 		"www.example.com. A 11.0.0.1", `example.com. CAA 0 issue "example.com"`)...)
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "root.key"), []byte(trustAnchor+"\n"), 0o644))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "root.zone"), []byte(zoneText), 0o644))
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readText(t, "../docs/deployment.md"), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readText(t, "../docs/operation/deployment.md"), -1) {
 		blocks = append(blocks, block[1])
 	}
 	return archive, blocks

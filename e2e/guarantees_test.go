@@ -9,16 +9,16 @@ import (
 )
 
 func TestGuaranteesPageNamesExistingTestsAndEveryCheck(t *testing.T) {
-	page := readText(t, "../docs/guarantees.md")
+	page := readText(t, "../docs/concepts/guarantees.md")
 	declarations := runProgram(t, "..", "grep", "--recursive", "--no-filename", "--include=*_test.go", "^func Test", ".")
 	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(page, -1) {
 		if !strings.Contains(declarations, "func "+name+"(") {
-			t.Errorf("docs/guarantees.md names %s, which does not exist", name)
+			t.Errorf("docs/concepts/guarantees.md names %s, which does not exist", name)
 		}
 	}
 	for _, verdict := range new(check.Summary).Evaluate(false) {
 		if !strings.Contains(page, "`"+string(verdict.Promise)+"`") {
-			t.Errorf("docs/guarantees.md does not describe the check %s", verdict.Promise)
+			t.Errorf("docs/concepts/guarantees.md does not describe the check %s", verdict.Promise)
 		}
 	}
 }

@@ -9,11 +9,11 @@ import (
 
 const modulePrefix = "heliotrope.example/mtca/"
 
-// layout maps each path of the table in docs/architecture.md, "Code", to the number of its row.
+// layout maps each path of the table in docs/concepts/architecture.md, "Code", to the number of its row.
 type layout map[string]int
 
 func readLayout(t *testing.T) layout {
-	_, section, _ := strings.Cut(readText(t, "../docs/architecture.md"), "\n## Code\n")
+	_, section, _ := strings.Cut(readText(t, "../docs/concepts/architecture.md"), "\n## Code\n")
 	rows, cells := layout{}, regexp.MustCompile("(?m)^\\| (`.*?) \\|").FindAllStringSubmatch(section, -1)
 	for row, cell := range cells {
 		for _, group := range regexp.MustCompile("`([^`{]+)\\{?([^`}]*)\\}?`").FindAllStringSubmatch(cell[1], -1) {
@@ -32,7 +32,7 @@ func (l layout) findEntry(t *testing.T, importPath string) (entry string, row in
 			return entry, row
 		}
 	}
-	t.Fatalf("docs/architecture.md does not list %s", importPath)
+	t.Fatalf("docs/concepts/architecture.md does not list %s", importPath)
 	return "", 0
 }
 

@@ -17,7 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// The tests in this file follow docs/runbook.md under a load whose subscribers give up at the first error.
+// The tests in this file follow docs/operation/runbook.md under a load whose subscribers give up at the first error.
 
 // updateCluster applies edit to the cluster file with `mtca init --update`, and lists new nodes in cluster.
 func updateCluster(t *testing.T, cluster *testcluster.Cluster, edit func(*config.Cluster)) {

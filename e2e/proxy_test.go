@@ -24,10 +24,10 @@ import (
 // haproxyAddress is where haproxy listens, on the port of each node, and the source of its connections.
 const haproxyAddress = "127.4.0.1"
 
-// startHAProxy puts haproxy in front of the named nodes, with the server options of docs/deployment.md.
+// startHAProxy puts haproxy in front of the named nodes, with the server options of docs/operation/deployment.md.
 func startHAProxy(t *testing.T, cluster *testcluster.Cluster, names ...string) {
 	program, directory := testutil.RequireProgram(t, "haproxy"), t.TempDir()
-	options := regexp.MustCompile(`(?m)^ +server edge1 \S+ (.*)$`).FindStringSubmatch(readText(t, "../docs/deployment.md"))[1]
+	options := regexp.MustCompile(`(?m)^ +server edge1 \S+ (.*)$`).FindStringSubmatch(readText(t, "../docs/operation/deployment.md"))[1]
 	text := "global\n maxconn 100\ndefaults\n mode tcp\n timeout connect 5s\n timeout client 1m\n timeout server 1m\n source " + haproxyAddress + "\n"
 	cluster.StopNodes(names...)
 	for _, name := range names {

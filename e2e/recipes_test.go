@@ -28,7 +28,7 @@ import (
 
 const recipeName = "site.test"
 
-// recipeSite runs the blocks of docs/tls-servers.md, with their paths below root and their ports on loopback.
+// recipeSite runs the blocks of docs/use/tls-servers.md, with their paths below root and their ports on loopback.
 type recipeSite struct {
 	cluster     *testcluster.Cluster
 	root        string
@@ -62,7 +62,7 @@ func newRecipeSite(t *testing.T) *recipeSite {
 
 // readBlocks returns the code blocks of a section.
 func (s *recipeSite) readBlocks(t *testing.T, heading string) (blocks []string) {
-	_, section, _ := strings.Cut(readText(t, "../docs/tls-servers.md"), "\n## "+heading+"\n")
+	_, section, _ := strings.Cut(readText(t, "../docs/use/tls-servers.md"), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	replacements := map[string]string{"0.0.0.0": "127.0.0.1", "127.0.0.1:8080": s.backend, "/etc/": s.root + "/etc/", "/var/": s.root + "/var/",
 		"80": strconv.Itoa(s.cluster.HTTP01Port), "443": strconv.Itoa(s.tlsPort)}

@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// The tests in this file follow "Change the size of a group" in docs/runbook.md.
+// The tests in this file follow "Change the size of a group" in docs/operation/runbook.md.
 
 func waitForVoters(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()

@@ -196,7 +196,7 @@ unverified `kid`. Four HTTP/2 connections that reset streams left 1 to 4% of ord
 pool of jobs, which the gate took for congestion and answered by refusing everybody.
 
 The replacement has one identity (a network, then an account), one unit (estimated CPU time), and one tree that `Queue` and `Pool`
-share. [docs/admission.md](../docs/admission.md) has the rules. These were the choices:
+share. [docs/design/admission.md](../docs/design/admission.md) has the rules. These were the choices:
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -104,7 +104,7 @@ and the largest dips of the rate came at the same time in separate clusters.
 taskset -c 2-5 mtca-sim chaos --server-cpus 0-1 --capacity-fraction 0.8 --ramp 5s --warm-up 10s --scenario NAME
 ```
 
-| [Scenario or script](../docs/testing.md#scenarios) | Capacity/s | Load | Within 10 s | Other results | Targets |
+| [Scenario or script](../docs/development/testing.md#scenarios) | Capacity/s | Load | Within 10 s | Other results | Targets |
 |---|---|---|---|---|---|
 | `leader-faults` | 1,785 | 60% | 99.95% | 30 faults; longest delivery gap 2.96 s, or 1.42 s for a kill | met |
 | `spaced-leaders.txt` | 1,756 | 80% | 82.5% | 10 faults; longest gap 2.50 s | latency missed |
@@ -147,7 +147,7 @@ validation, 10% open a new TLS connection, and clients retry. Nodes run with the
 
 ### The storm
 
-50,000 orders/s for 800 s from 24 [generators](../docs/load-testing.md#several-machines) with 1,020,000 accounts. The cluster is the last
+50,000 orders/s for 800 s from 24 [generators](../docs/development/load-testing.md#several-machines) with 1,020,000 accounts. The cluster is the last
 row of Sizing: 159 cores provisioned, 67 used. The mirrors are 10, 40, 80, 120 and 160 ms away, and the one at 120 ms gets
 10 Mbit/s, about half of the log's growth.
 

@@ -47,7 +47,7 @@ and have no methods. The rate of the search by account or method is not measured
 
 `mtca-sim generate-log --size 40000000`, `mtca dev --shards 1 --initial-log`, and a hexadecimal file with each serial number at probability 1/4. A generated log counts as expired, so that
 build differed in three lines: the initial log had `RetainedCount` equal to its size, and `listLogs` and `handleListCertificateNames` used the revocation start instead of `ExpiredSize`.
-One run, without ACME load or replacements, at a load average of about 30; [the manual](../docs/incidents.md#limits-and-cost) has the figures. `create` is all CPU time of the command.
+One run, without ACME load or replacements, at a load average of about 30; [the manual](../docs/operation/incidents.md#limits-and-cost) has the figures. `create` is all CPU time of the command.
 The second release's `mtca verify` rejected a real certificate of that incident with a snapshot and with a CRL that had it as a range, and accepted its neighbor with both.
 
 Not measured: the CPU time of a renewal during an incident, and a storm whose certificates all share one CRL partition.

@@ -66,7 +66,7 @@ released versions of its libraries, one lint less and local name lists, and with
 
 ## Faults under load
 
-Every run below recovered without an operator, gave no wrong answer, and passed each [history check](../docs/guarantees.md#checking-a-run) but
+Every run below recovered without an operator, gave no wrong answer, and passed each [history check](../docs/concepts/guarantees.md#checking-a-run) but
 `latency`. **At 80% of the capacity most runs miss their latency targets, even without a fault.** A saturated cluster batches better, so that load
 leaves only about 10% of the cores idle, which is less than the machines' drift. Retrying clients then prolong the overload.
 
@@ -78,7 +78,7 @@ Each run has an 8-core machine, with the servers on 2 or 3 cores. The capacity i
 taskset -c 2-7 mtca-sim chaos --server-cpus 0-1 --capacity-duration 30s --capacity-fraction 0.8 --ramp 5s --warm-up 10s --scenario NAME
 ```
 
-| [Scenario or script](../docs/testing.md#scenarios) | Capacity/s | Load | Within 10 s | Other results | Targets |
+| [Scenario or script](../docs/development/testing.md#scenarios) | Capacity/s | Load | Within 10 s | Other results | Targets |
 |---|---|---|---|---|---|
 | `impaired-leaders --volumes` | 2,268 | 60% | 100% | 9 faults; longest gap 3.5 s | met |
 | `shard-outage` | 1,523 | 60% | 99.93% of reachable accounts | Longest request 5.5 s | met |

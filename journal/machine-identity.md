@@ -33,7 +33,7 @@ One check per stream and per reload, and none per request.
 
 ## What remains
 A peer learns of a removal only from its file, and forgets a learned generation when it restarts with an old file, until
-it meets the replacement again. A former sequencer host has the CA key; docs/security.md says what that allows.
+it meets the replacement again. A former sequencer host has the CA key; docs/concepts/security.md says what that allows.
 
 ## Finder and tests
 An independent test of the release (model-labelled). `TestReplacedMachineLosesItsAuthority`,

@@ -2,7 +2,7 @@
 
 ## Problem
 A group's size was fixed, so a group of 3 could never gain the tolerance of 5. Raft's usual configuration change assumes that a disk never goes back.
-Here a replica may return believing in voters that no longer exist, and the restart rule would ask them. docs/replication.md has the resulting protocol and its argument.
+Here a replica may return believing in voters that no longer exist, and the restart rule would ask them. docs/design/replication.md has the resulting protocol and its argument.
 
 ## Options
 Nothing here was decided by measurement.

@@ -20,7 +20,7 @@ Most of them lay between two features.
 | A token that refused one CA's CRL stopped the CRLs of all. | One error ended the whole set. | `TestRefusedCRLOfOneCADelaysNoOther` |
 
 ## Checked without a finding
-- **Voters.** The argument in docs/replication.md holds for one change at a time: a leader's next step waits for the entry's own index, and a replica that
+- **Voters.** The argument in docs/design/replication.md holds for one change at a time: a leader's next step waits for the entry's own index, and a replica that
   holds an entry knows the membership before the last. In the source of go.etcd.io/raft 3.7.0, each `ApplyConfChange` on a leader may commit, which is safe because a leader
   moves by one voter only. A promoted learner keeps its match index, which the floor covers, and votes and reads are counted by the current voters. Seeds 1 to 1,500 pass after the first fix.
 - **Backup.** A deposed leader's late head, segment or manifest gives a lower bound or an error, never a silent gap. An order that a new CA reopened stays expired after a restore.

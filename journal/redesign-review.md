@@ -1,6 +1,6 @@
 # Review of the write buffer, pipelined rounds and renewal summaries
 
-**Problem.** These redesigns, with the archive's segments, backlogs and the socket loop, replaced code behind most of the [guarantees](../docs/guarantees.md). Their own tests are short,
+**Problem.** These redesigns, with the archive's segments, backlogs and the socket loop, replaced code behind most of the [guarantees](../docs/concepts/guarantees.md). Their own tests are short,
 and at a test's load a shard never flushes its buffer, and no index closes a generation.
 
 **Method** (a model-labelled review, by a model that wrote none of them). It read each change, and confirmed a suspicion by running it. It also recorded every request and response of mixed ACME clients while

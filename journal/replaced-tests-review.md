@@ -20,6 +20,6 @@ tightened each new exemption until a seed failed, ran deleted cases against the 
 Three more mutations failed their tests with another message; two of them had stopped every new cluster, and now change only what they name.
 
 **An entry in two logs is real.** After a loss of the sequencer and its archive, 7 of 80 seeds have a leaf that reached a mirror after `recover` had read it, and that the shard submitted again.
-The subscriber gets one certificate, in the next log. [The manual](../docs/recovery.md#the-sequencer-has-halted) says so. With an archive no seed has one.
+The subscriber gets one certificate, in the next log. [The manual](../docs/operation/recovery.md#the-sequencer-has-halted) says so. With an archive no seed has one.
 
 **Wrong guess:** that the closed log always ends before such a leaf. In seed 7 a second recovery takes it back from the mirror, as an abandoned entry.

@@ -40,7 +40,7 @@ A model-labelled review, independent of the change, accepts it: two damaged repl
 a table with an unread damaged block is still damaged. No check or limit changed. It costs some coverage, because the flag
 stays set even after that replica has been erased: in seeds 1 to 200, it applied to 39 of 742 attempts to damage a replica.
 The documented model was too generous, though. It called a replica repaired once it is `ready`, but nothing scans the state
-database, so such damage can stay for long. docs/replication.md now says so; a periodic scan would close the gap.
+database, so such damage can stay for long. docs/design/replication.md now says so; a periodic scan would close the gap.
 
 ## A mutation that survived
 

@@ -2,7 +2,7 @@
 
 ## Problem
 A Raft group had no complete copy outside itself. Mirrors had a prefix of the entries, readers of the events, the sequencer of the
-accounts, and nobody had the orders. A restore merged those and guessed: 18 of the 47 known issues. docs/replication.md has the protocol
+accounts, and nobody had the orders. A restore merged those and guessed: 18 of the 47 known issues. docs/design/replication.md has the protocol
 that replaces it. This entry has the choices within `raftgroup`; other entries cover the store's layout and `recover`.
 
 The starting point was an abstract model with four rules (archive before apply, conditional creates, replay before join, suspension). It had

@@ -6,7 +6,7 @@ import "fmt"
 // label is a prefix of another, of the label of a cosignature, or of a DER SEQUENCE such as a CRL.
 type StatementLabel string
 
-// The statements of a CA. docs/formats.md gives their contents.
+// The statements of a CA. docs/reference/formats.md gives their contents.
 const (
 	LabelRevocations StatementLabel = "mtca/revocations/v1\n\x00"
 	LabelSeal        StatementLabel = "mtca/seal-record/v1\n\x00"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the renewal storm on separate machines; see docs/load-testing.md.
+"""Runs the renewal storm on separate machines; see docs/development/load-testing.md.
 
 Run each step on every machine, and wait for all of them before the next step. A machine does the part that its roles have.
 The machines exchange files, test keys included, over plain HTTP, so use a private network.

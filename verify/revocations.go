@@ -50,7 +50,7 @@ type Revocations struct {
 }
 
 // RevocationList holds the revocations of all unexpired certificates of a CA, and its landmarks. The draft
-// defines no format for it (Section 7.5); docs/formats.md gives this project's.
+// defines no format for it (Section 7.5); docs/reference/formats.md gives this project's.
 type RevocationList struct {
 	Revocations
 	Ranges    []mtc.SerialRange

@@ -23,7 +23,7 @@ import (
 )
 
 const description = `Keeps the key of a CA or a mirror in a PKCS #11 token. Each command checks a signature of the token, and
-writes a key file that refers to the key. See docs/keys.md.
+writes a key file that refers to the key. See docs/operation/keys.md.
 
 Example:
   mtca-pkcs11 generate --module /usr/lib/libvendor.so --token ca --label ca-1 --pin-file /etc/mtca/pin --out ca.key`

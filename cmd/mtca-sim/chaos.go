@@ -44,7 +44,7 @@ func (chaosCommand) Help() string {
 	return `Starts its own cluster, injects faults while subscribers order certificates, and checks the recorded history. The
 load lasts as long as the script, whatever --duration says. The exit code is 1 if a criterion fails.
 
-Scenarios: ` + strings.Join(chaos.ListScenarioNames(), ", ") + `. docs/testing.md describes them and the script format.
+Scenarios: ` + strings.Join(chaos.ListScenarioNames(), ", ") + `. docs/development/testing.md describes them and the script format.
 
 Examples:
   mtca-sim chaos --scenario leader-faults --rate 1000

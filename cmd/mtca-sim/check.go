@@ -22,7 +22,7 @@ type checkCommand struct {
 
 func (checkCommand) Help() string {
 	return `Run it after the load, while the readers and mirrors are up. A promise for which the input has no case is
-reported as "not tested". The exit code is 1 if a promise is violated. docs/guarantees.md describes the checks.
+reported as "not tested". The exit code is 1 if a promise is violated. docs/concepts/guarantees.md describes the checks.
 
 Examples:
   mtca-sim check --endpoints dev-data/endpoints.json --history history --complete

@@ -47,7 +47,7 @@ type auditCommand struct {
 
 func (auditCommand) Help() string {
 	return `The node is any frontend. Without a selection the command exports all records. If a shard does not answer,
-it prints the records of the others and exits with 1. docs/audit.md lists the events.
+it prints the records of the others and exits with 1. docs/operation/audit.md lists the events.
 A serial number is LOG/INDEX, such as 1/42, or hexadecimal as openssl prints it. With several CAs it needs --ca.
 
 Examples:

@@ -42,7 +42,7 @@ func (c *checkStorageCommand) Run(ctx context.Context) error {
 		printStorageReport(report)
 	}
 	if err == nil && len(report.Problems) > 0 {
-		err = fmt.Errorf("the data directory is damaged (problems: %d); see docs/storage.md", len(report.Problems))
+		err = fmt.Errorf("the data directory is damaged (problems: %d); see docs/design/storage.md", len(report.Problems))
 	}
 	return err
 }

@@ -21,7 +21,7 @@ type discardPendingCommand struct {
 func (discardPendingCommand) Help() string {
 	return `A mirror accepts only checkpoints that extend its pending one, even if it never cosigned that one and the CA
 has since lost it. This command returns the log to the last checkpoint that the mirror cosigned. It cannot cause a
-conflicting signature. See docs/mirror.md.
+conflicting signature. See docs/operation/mirror.md.
 
 Example:
   mtca admin discard-pending --config /etc/mtca/mirror-1/node.toml --origin oid/1.3.6.1.4.1.32473.1.0.1`
@@ -76,7 +76,7 @@ type overrideFloorCommand struct {
 
 func (overrideFloorCommand) Help() string {
 	return `A restarted mirror cannot tell whether its disk is old, so it waits for the log's operator or its peers. Use this
-command only when those are lost for good, and read docs/mirror.md first. For a replica, see "mtca admin recover".
+command only when those are lost for good, and read docs/operation/mirror.md first. For a replica, see "mtca admin recover".
 
 Example:
   mtca admin override-floor --config /etc/mtca/mirror-1/node.toml --origin oid/1.3.6.1.4.1.32473.1.0.1 --accept-data-loss`

@@ -22,7 +22,7 @@ type recoverCommand struct {
 
 func (recoverCommand) Help() string {
 	return `A group that restarts with old or empty disks returns from its WAL archive by itself. Run this command on a replica only
-if its status asks for it, and read docs/recovery.md first. It states what will be lost, and changes nothing before your
+if its status asks for it, and read docs/operation/recovery.md first. It states what will be lost, and changes nothing before your
 confirmation or if it refuses. Repeat it after an interruption.
 
 Example:

@@ -20,7 +20,7 @@ import (
 // formatRoutineHelp returns the help of a command that runs on any frontend.
 func formatRoutineHelp(text, example string) string {
 	command, flags, _ := strings.Cut(example, " ")
-	return fmt.Sprintf("%s The node is any frontend. See docs/rules.md.\n\nExample:\n  mtca admin %s --config /etc/mtca/frontend-1/node.toml %s", text, command, flags)
+	return fmt.Sprintf("%s The node is any frontend. See docs/operation/rules.md.\n\nExample:\n  mtca admin %s --config /etc/mtca/frontend-1/node.toml %s", text, command, flags)
 }
 
 func changeRules(ctx context.Context, flags nodeFlags, change *frontend.RuleChange) error {

@@ -20,7 +20,7 @@ type setSharesCommand struct {
 }
 
 func (setSharesCommand) Help() string {
-	return `It returns once every frontend applies the shares. The node is any frontend. See docs/keys.md.
+	return `It returns once every frontend applies the shares. The node is any frontend. See docs/operation/keys.md.
 
 Example:
   mtca admin set-shares --config /etc/mtca/frontend-1/node.toml 32473.1=90 32473.3=10`
@@ -51,7 +51,7 @@ type listSharesCommand struct {
 }
 
 func (listSharesCommand) Help() string {
-	return `The node is any frontend. See docs/keys.md.
+	return `The node is any frontend. See docs/operation/keys.md.
 
 Example:
   mtca admin list-shares --config /etc/mtca/frontend-1/node.toml`

@@ -23,7 +23,7 @@ type initMirrorCommand struct {
 }
 
 func (initMirrorCommand) Help() string {
-	return `Writes nothing if one of its files exists. See docs/mirror.md.
+	return `Writes nothing if one of its files exists. See docs/operation/mirror.md.
 
 Example:
   mtca init-mirror --id 32473.7 --ca-certificate ca.pem --ca-url http://log.example.com --out mirror`

@@ -1,4 +1,4 @@
-# Alert rules for one CA, whose nodes Prometheus scrapes as the job "mtca". docs/runbook.md says what to do about each.
+# Alert rules for one CA, whose nodes Prometheus scrapes as the job "mtca". docs/operation/runbook.md says what to do about each.
 groups:
   # No two signed checkpoints conflict. The CA halts rather than fork; `mtca monitor` is the independent check.
   - name: mtca-consistency

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: run-in-network.sh SCRIPT
-# Builds the machines of docs/deployment.md and runs SCRIPT on the administrator's, in the current directory.
+# Builds the machines of docs/operation/deployment.md and runs SCRIPT on the administrator's, in the current directory.
 # That directory holds a signed root zone in root.zone, and its trust anchor in root.key.
 # The caller supplies new user, mount, network and PID namespaces, so nothing here reaches the host or outlives it.
 # shellcheck disable=SC2029 # The commands for ssh expand here.

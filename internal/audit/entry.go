@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Entry is a Record as `mtca admin audit` prints it. docs/audit.md describes the members.
+// Entry is a Record as `mtca admin audit` prints it. docs/operation/audit.md describes the members.
 type Entry struct {
 	Time     time.Time            `json:"time"`
 	Event    string               `json:"event"`

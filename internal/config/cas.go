@@ -171,7 +171,7 @@ func (c *Cluster) checkCAChanges(problems *checker, previous *Cluster) {
 func (ca ListedCA) checkNamedURLs(problems *checker, urls []string, reason string) {
 	for _, url := range urls {
 		problems.require(slices.Contains(ca.Log.ListNamedURLs(), url), ca.formatKey("", "log.url"), ca.Log.URL,
-			fmt.Sprintf(`%q there or in log.former_urls, because %s it; see "Move the log to another URL" in docs/runbook.md`, url, reason))
+			fmt.Sprintf(`%q there or in log.former_urls, because %s it; see "Move the log to another URL" in docs/operation/runbook.md`, url, reason))
 	}
 }
 

@@ -31,7 +31,7 @@ type Cluster struct {
 	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
 	WALArchives  []WALArchive   `toml:"wal_archives,omitempty" comment:"Each Raft group keeps a complete copy of itself in one WAL archive: a node with an address, or a bucket. Without this key, mtca init adds a node."`
 	Perspectives []Perspective  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
-	FurtherCAs   []FurtherCA    `toml:"further_cas,omitempty" comment:"Further keys, each a CA with its own ID and log URL and, while active, its own sequencer and readers. See docs/keys.md."`
+	FurtherCAs   []FurtherCA    `toml:"further_cas,omitempty" comment:"Further keys, each a CA with its own ID and log URL and, while active, its own sequencer and readers. See docs/operation/keys.md."`
 	Mirrors      []Mirror       `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
 
 	Generations map[string]uint64 `toml:"generations,omitempty" comment:"Set by mtca init --update: how often each node was added, replaced or removed. Nodes refuse the certificate of an earlier generation."`
@@ -138,7 +138,7 @@ func (c *Cluster) Check() error { return runChecks(c) }
 
 // Marshal returns the text of the cluster file, with comments.
 func (c *Cluster) Marshal() ([]byte, error) {
-	return marshalDocument("# Cluster file of a Heliotrope CA. Every node holds the same copy. See docs/configuration.md.\n\n", c)
+	return marshalDocument("# Cluster file of a Heliotrope CA. Every node holds the same copy. See docs/reference/configuration.md.\n\n", c)
 }
 
 // CountOrderShards returns the number of shards, from the first, that receive new orders.

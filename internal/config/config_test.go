@@ -214,13 +214,13 @@ func listKeys(prefix string, table reflect.Type) (keys []string) {
 }
 
 func TestManualListsEveryKey(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/configuration.md")
+	manual, err := os.ReadFile("../../docs/reference/configuration.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, key := range append(listKeys("", reflect.TypeFor[Cluster]()), listKeys("", reflect.TypeFor[Node]())...) {
 		if name := key[strings.LastIndex(key, ".")+1:]; !strings.Contains(string(manual), name+"`") {
-			t.Errorf("docs/configuration.md does not describe the key %s", key)
+			t.Errorf("docs/reference/configuration.md does not describe the key %s", key)
 		}
 	}
 }

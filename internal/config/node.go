@@ -131,7 +131,7 @@ func readNodeFile(path string) (*Node, error) {
 
 // Marshal returns the text of the node file, with comments.
 func (n *Node) Marshal() ([]byte, error) {
-	header := "# Node file of %s. Start the node with: mtca serve --config THIS_FILE. See docs/configuration.md.\n\n"
+	header := "# Node file of %s. Start the node with: mtca serve --config THIS_FILE. See docs/reference/configuration.md.\n\n"
 	return marshalDocument(fmt.Sprintf(header, n.Name), n)
 }
 

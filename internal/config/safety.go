@@ -99,7 +99,7 @@ func (c *Cluster) checkPublicRules(problems *checker) {
 			c.Sequencer.LandmarkInterval.Duration >= minPublicLandmarkInterval, "sequencer.landmark_interval", c.Sequencer.LandmarkInterval,
 			fmt.Sprintf("at least %v, or 220 landmarks in 7 days,", minPublicLandmarkInterval), chrome + "2.6.2",
 		},
-		{c.CA.MirrorQuorum >= minPublicMirrorQuorum, "ca.mirror_quorum", c.CA.MirrorQuorum, fmt.Sprint("at least ", minPublicMirrorQuorum), "docs/guarantees.md"},
+		{c.CA.MirrorQuorum >= minPublicMirrorQuorum, "ca.mirror_quorum", c.CA.MirrorQuorum, fmt.Sprint("at least ", minPublicMirrorQuorum), "docs/concepts/guarantees.md"},
 	} {
 		problems.require(rule.valid, rule.key, rule.value, fmt.Sprintf("%s for a CA that issues for public names (%s)", rule.expected, rule.source))
 	}

@@ -50,7 +50,7 @@ func (c *Cluster) checkReplicaAddresses(problems *checker, previous *Cluster) {
 
 // checkKeyFileIsUnchanged rejects a key_file that would have no effect, because the key exists.
 func checkKeyFileIsUnchanged(problems *checker, key, path, previousPath string) {
-	problems.require(path == "" || path == previousPath, key, path, "no new value, because only a new key is read from there; see docs/keys.md")
+	problems.require(path == "" || path == previousPath, key, path, "no new value, because only a new key is read from there; see docs/operation/keys.md")
 }
 
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the

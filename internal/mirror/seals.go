@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// handleAddSeal stores a seal for a CA whose readers do not (docs/log.md, "Seal records"). It has no effect on what the mirror signs.
+// handleAddSeal stores a seal for a CA whose readers do not (docs/design/log.md, "Seal records"). It has no effect on what the mirror signs.
 func (m *Mirror) handleAddSeal(writer http.ResponseWriter, request *http.Request) (response, error) {
 	signed, err := parseTextBody(writer, request, mirrorapi.ParseSignedSeal)
 	if err != nil {

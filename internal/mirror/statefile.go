@@ -35,7 +35,7 @@ type durableState struct {
 }
 
 // stateFile stores a durableState in two slots that are overwritten alternately. Unlike a rename,
-// that takes one fsync and no free space. docs/formats.md describes the slots.
+// that takes one fsync and no free space. docs/reference/formats.md describes the slots.
 type stateFile struct {
 	fs        vfs.FS
 	directory string

@@ -114,7 +114,7 @@ func (n *node) applyWALArchiveStatus(status *nodeapi.RoleStatus, archive raftgro
 	case archive == raftgroup.ArchiveStatus{}:
 	case n.walArchive == nil:
 		status.Warnings = append(slices.Clip(status.Warnings),
-			"the group has no WAL archive, so it does not survive the loss of most of its disks; see docs/wal-archive.md")
+			"the group has no WAL archive, so it does not survive the loss of most of its disks; see docs/operation/wal-archive.md")
 	default:
 		status.WALArchive = &nodeapi.WALArchiveStatus{
 			IsComplete: archive.IsComplete, Problem: archive.Problem, LastProblem: archive.LastProblem,

@@ -10,7 +10,7 @@ import (
 	"github.com/zmap/zlint/v3/lint"
 )
 
-// TestZlint requires exactly the findings that docs/certificate-profile.md explains.
+// TestZlint requires exactly the findings that docs/reference/certificate-profile.md explains.
 func TestZlint(t *testing.T) {
 	policy := newPolicy(t, Config{})
 	identifiers := newIdentifiers("*.example.com", "example.com", "xn--bcher-kva.de", "1.1.1.1", "2600::1")

@@ -21,7 +21,7 @@ import (
 // carries that membership, and the receiver stores it ahead of the entries that came with it. A leader proposes a membership
 // only after it has applied the previous one, so a replica whose log holds an entry knows every earlier membership but one.
 // Raft's safety argument needs that, and this package stores no commit index from which it would follow.
-// docs/replication.md#changes-of-the-voters has the argument for the restart rule.
+// docs/design/replication.md#changes-of-the-voters has the argument for the restart rule.
 
 // VoterStatus describes the membership.
 type VoterStatus struct {

@@ -11,7 +11,7 @@ const lastEventCount = 64
 
 func newRollbackError(format string, arguments ...any) error {
 	return fmt.Errorf("%s: the sequencer has lost state; keep this reader's data directory, which may be the only copy, "+
-		"and see docs/recovery.md", fmt.Sprintf(format, arguments...))
+		"and see docs/operation/recovery.md", fmt.Sprintf(format, arguments...))
 }
 
 // verifyHistory returns an error if head, a linearizable one, lacks something that the reader holds

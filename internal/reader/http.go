@@ -25,7 +25,7 @@ const (
 )
 
 // Serve is the publichttp.Handler of the CA prefix URL. It routes the paths of mtc-tlog, "Serving
-// Issuance Logs", and those of docs/log.md.
+// Issuance Logs", and those of docs/design/log.md.
 func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
 	switch name, isCRL := strings.CutPrefix(request.Path, "/crl/"); {
 	case isCRL:

@@ -87,7 +87,7 @@ func (t *Timeline) FindAgedEnd(age time.Duration) uint64 {
 	return t.marks[count-1].end
 }
 
-// Marshal returns the form that docs/formats.md describes.
+// Marshal returns the form that docs/reference/formats.md describes.
 func (t *Timeline) Marshal() []byte {
 	data := binary.BigEndian.AppendUint64(make([]byte, 0, headerSize+len(t.marks)*markSize), uint64(t.now))
 	for _, encoded := range t.marks {

@@ -195,7 +195,7 @@ func (c *deadlineChecker) revokeLateEntries(revocations []sequencerapi.Revocatio
 }
 
 func (c *deadlineChecker) logLateEntries(first mtc.Serial, count int) {
-	c.logger.Error("revoked entries whose first signature may have followed their deadline; see docs/runbook.md", "count", count, "first", first.Format())
+	c.logger.Error("revoked entries whose first signature may have followed their deadline; see docs/operation/runbook.md", "count", count, "first", first.Format())
 }
 
 // getEarliestSignedBy returns the minimum of computeSignedBy over the round's cosignatures.

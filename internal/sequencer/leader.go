@@ -86,7 +86,7 @@ func newLeader(s *Sequencer) *leader {
 	l.keyScanner = revocation.NewKeyScanner(revocationConfig)
 	l.keyCopier = revocation.NewKeyCopier(revocationConfig, s.config.listOtherSequencers, s.longPolls.Notify)
 	if l.halted {
-		s.logger.Error("the sequencer has halted; see docs/recovery.md", "reason", s.state.GetHaltReason())
+		s.logger.Error("the sequencer has halted; see docs/operation/recovery.md", "reason", s.state.GetHaltReason())
 	} else {
 		l.detector.start()
 	}

@@ -79,7 +79,7 @@ func (s *Sequencer) updateStatus() {
 		status.LastExpiry = time.Unix(notAfter, 0).UTC()
 	}
 	if status.Halted {
-		status.Reason += `; see docs/recovery.md, and run "mtca admin recover"`
+		status.Reason += `; see docs/operation/recovery.md, and run "mtca admin recover"`
 	}
 	if l := s.leader; l != nil && s.state.GetHaltReason() == "" {
 		if err := l.checkAdmission(); err != nil {

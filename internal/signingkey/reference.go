@@ -1,7 +1,7 @@
 // Package signingkey loads the key of a CA or a mirror, which is in a file or in a PKCS #11 token.
 //
 // A token's module is a C library that may hang or crash, so it runs in a child process, mtca-pkcs11. The program that
-// imports this package stays static. docs/keys.md describes the files and the failures.
+// imports this package stays static. docs/operation/keys.md describes the files and the failures.
 package signingkey
 
 import (

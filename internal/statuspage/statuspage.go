@@ -1,5 +1,5 @@
 // Package statuspage serves the read-only status page of a cluster. It keeps no history and runs nothing in the
-// background: each request asks the other nodes. docs/status-page.md describes the page.
+// background: each request asks the other nodes. docs/operation/status-page.md describes the page.
 package statuspage
 
 import (

@@ -3,7 +3,7 @@
 // The log is divided into segments of 2^SegmentHeight entries. A complete segment is an immutable
 // file. The incomplete last segment is held in memory and recorded in an append-only tail file.
 // The root of every segment, and the tree above those roots, are always in memory.
-// docs/formats.md describes the files.
+// docs/reference/formats.md describes the files.
 package tilestore
 
 import (

@@ -23,7 +23,7 @@ import (
 	"heliotrope.example/mtca/mtctls"
 )
 
-// docs/tls-servers.md lists these limits.
+// docs/use/tls-servers.md lists these limits.
 const (
 	maxHeaderSize   = 64 << 10
 	idleTimeout     = 2 * time.Minute

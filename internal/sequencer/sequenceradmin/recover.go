@@ -219,7 +219,7 @@ func (s *Service) Recover(ctx context.Context, request *RecoveryRequest) (result
 		switch {
 		case status.HaltReason != "" && len(results) > 0 && (request.DismissClaim || sequencerapi.IsUnsignedClaim(status.HaltReason)):
 			// A mirror that makes a false claim for every log would otherwise use up the log numbers in one command.
-			return results, fmt.Errorf("%s The sequencer has halted again; see docs/recovery.md before you repeat the command: %s", strings.Join(results, " "), status.HaltReason)
+			return results, fmt.Errorf("%s The sequencer has halted again; see docs/operation/recovery.md before you repeat the command: %s", strings.Join(results, " "), status.HaltReason)
 		case status.HaltReason != "" && request.DismissClaim:
 			if _, err := sequencerapi.Restore.Call(s.Sequencer, &sequencerapi.RestoreStep{DismissedHalt: status.HaltReason}, callTimeout); err != nil {
 				return nil, err

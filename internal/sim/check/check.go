@@ -1,5 +1,5 @@
 // Package check compares a recorded history and the final logs of readers and mirrors with the promises of
-// docs/guarantees.md. It shares no parsing or verification code with the server: Merkle trees are torchwood's, and
+// docs/concepts/guarantees.md. It shares no parsing or verification code with the server: Merkle trees are torchwood's, and
 // the other formats are decoded here.
 //
 // Run checks history files against the logs, with memory proportional to their orders and independent of the logs'

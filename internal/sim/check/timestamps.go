@@ -10,7 +10,7 @@ import (
 const (
 	// clockTolerance covers the difference between the clocks of a recording machine and a node.
 	clockTolerance = history.Time(time.Minute / time.Microsecond)
-	// backdating is the time from notBefore to the finalization (docs/certificate-profile.md).
+	// backdating is the time from notBefore to the finalization (docs/reference/certificate-profile.md).
 	backdating = history.Time(time.Hour / time.Microsecond)
 )
 

@@ -120,7 +120,7 @@ func (a *auditor) recordFailed(order *expectation) {
 	order.hasFailed = true
 }
 
-// checkFailureCause accepts only the causes in docs/log.md, Deadlines.
+// checkFailureCause accepts only the causes in docs/design/log.md, Deadlines.
 func (a *auditor) checkFailureCause(order *expectation) {
 	switch entry := order.submission; {
 	case entry == nil:

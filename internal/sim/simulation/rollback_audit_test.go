@@ -302,7 +302,7 @@ func (a *rollbackAuditor) getCosignedSize(logNumber uint16) (size uint64) {
 }
 
 // wasInFlight reports whether the upload of serial reached a mirror only after a recovery had read it, and closed the log before serial.
-// The sequencer cannot know such an entry, and logs it again (docs/recovery.md).
+// The sequencer cannot know such an entry, and logs it again (docs/operation/recovery.md).
 func (a *rollbackAuditor) wasInFlight(serial mtc.Serial) bool {
 	servedSize, isRecovered := a.servedSizes[serial.LogNumber()]
 	return isRecovered && serial.Index() >= max(servedSize, a.closedSizes[serial.LogNumber()])

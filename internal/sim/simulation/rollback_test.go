@@ -38,7 +38,7 @@ const (
 	maxMessageDelay = 200 * time.Millisecond
 )
 
-// TestRollbackSeeds loses the whole sequencer group repeatedly, without a WAL archive, and recovers it as docs/recovery.md says.
+// TestRollbackSeeds loses the whole sequencer group repeatedly, without a WAL archive, and recovers it as docs/operation/recovery.md says.
 func TestRollbackSeeds(t *testing.T) {
 	runRollbackSeeds(t, false, "recover", "override")
 }
@@ -405,7 +405,7 @@ func (r *rollbackRun) loseSequencer() {
 	}
 }
 
-// recoverSequencer follows docs/recovery.md until a leader has stayed ready for a second.
+// recoverSequencer follows docs/operation/recovery.md until a leader has stayed ready for a second.
 func (r *rollbackRun) recoverSequencer() {
 	var history []string
 	for deadline, readyCount := r.Elapsed()+3*recoveryTimeout, 0; readyCount < 3 && r.violation == nil; r.runUntilViolation(500 * time.Millisecond) {

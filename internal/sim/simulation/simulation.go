@@ -1,5 +1,5 @@
 // Package simulation runs the real shard, sequencer, Raft and mirror code under seeded faults, on
-// one thread and in virtual time, and checks invariants I1 to I7. docs/simulation.md describes it.
+// one thread and in virtual time, and checks invariants I1 to I7. docs/development/simulation.md describes it.
 package simulation
 
 import (

@@ -172,7 +172,7 @@ func checkRevocationPrecedesCertification(t *testing.T, workLatency time.Duratio
 		successor := s.sequencers.findLeader()
 		return successor != nil && successor.sequencer.Store().GetLog(1).Batches.End() == uint64(len(s.orders))
 	})
-	if s.counts["revoked entries whose first signature may have followed their deadline; see docs/runbook.md"] == 0 {
+	if s.counts["revoked entries whose first signature may have followed their deadline; see docs/operation/runbook.md"] == 0 {
 		t.Error("the batch record precedes the revocation")
 	}
 	s.mirrors[0].Resume()

@@ -6,7 +6,7 @@ These are the others.
 | Statement | Truth | Resolution |
 |---|---|---|
 | A certificate has the cosignatures of 3 of 5 mirrors. | A cluster file with 2 of 3 was accepted. | A public CA needs a quorum of at least 3 (`TestPublicCANeedsAQuorumOfThreeMirrors`). A private CA may choose, so that existing ones keep running. |
-| The CA signs only checkpoints, with a padded standard scheme. | The draft needs subtree signatures, and revocation needs CRLs and lists. The default is ML-DSA-44 itself. | docs/log.md lists what the key signs. `ed25519-padded` remains a setting. |
+| The CA signs only checkpoints, with a padded standard scheme. | The draft needs subtree signatures, and revocation needs CRLs and lists. The default is ML-DSA-44 itself. | docs/design/log.md lists what the key signs. `ed25519-padded` remains a setting. |
 | A stale client verifies every issued certificate. | It rejects an expired one, as any client does. | The promise says "unexpired". |
 | At most 220 landmarks in 7 days. | Any interval was accepted. | A public CA needs 46 minutes. |
 | A million certificates take 0.1 GB on a reader. | Batch records add 19.5 KB per round, or 6.8 GB a day. | The sizing section has both. |

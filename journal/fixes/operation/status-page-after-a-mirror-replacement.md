@@ -5,4 +5,4 @@
 **Cause.** The page verifies a pasted certificate as a relying party would, with the current trust configuration, which lacks that mirror.
 
 **Decision.** The code is unchanged: the certificate does fail that check, and calling it expired would vouch for signatures that the node cannot verify. A look-up by serial number
-gives *Expired*. [status-page.md](../../../docs/status-page.md#certificate-look-up) now says so.
+gives *Expired*. [status-page.md](../../../docs/operation/status-page.md#certificate-look-up) now says so.

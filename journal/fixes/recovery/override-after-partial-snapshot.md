@@ -1,6 +1,6 @@
 # A group stalled when its majority was lost during a snapshot
 
-- **Found by** the [simulation of rollbacks](../../../docs/simulation.md#rollbacks-of-the-whole-sequencer), in 1 of 2,000 seeds.
+- **Found by** the [simulation of rollbacks](../../../docs/development/simulation.md#rollbacks-of-the-whole-sequencer), in 1 of 2,000 seeds.
 - **Symptom.** After the override, the survivor halted with "data conflicts with the stored log", and no leader remained.
 - **Cause.** It had copied the entries of a snapshot that it never installed. The uncommitted runs in its own Raft log then
   claimed the same indexes.

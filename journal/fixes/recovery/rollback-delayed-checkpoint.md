@@ -5,7 +5,7 @@
   `override-floor`. When the resumed leader reached the mirrors first, the new leader's round stalled. The lost branch yielded no certificate.
 - **Cause.** The seal was the only record that preceded the signature, and the group had lost it. Until the checkpoint arrived, every other node
   was in the same state as if nothing had been signed.
-- **Fix.** [Seal records](../../../docs/log.md#seal-records): commit the seal, store it outside the group, make a linearizable read, and only then sign.
+- **Fix.** [Seal records](../../../docs/design/log.md#seal-records): commit the seal, store it outside the group, make a linearizable read, and only then sign.
 
 | Option | Why it lost |
 |---|---|

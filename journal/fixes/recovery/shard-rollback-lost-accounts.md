@@ -18,7 +18,7 @@ the override then ends the reuse of all authorizations.
 | A counter of account writes | A replica of the first version would apply writes without counting them during an upgrade. The Raft position is the same on all. |
 | The frontend writes the copy after the shard | If it dies in between, the retry sees a deactivation that has no copy. |
 | Copy only key changes and deactivations | They need their account and its claims, which may be lost too. Copying all records needs no decoding and fewer cases. |
-| Every write waits for the sequencer | Closes the second case below, but stops registrations from the first second of an outage. Key changes and deactivations [needed the sequencer already](../../../docs/revocation.md#caches-and-their-age-limits), so they wait without limit. Other writes wait for at most 1.5 s. |
+| Every write waits for the sequencer | Closes the second case below, but stops registrations from the first second of an outage. Key changes and deactivations [needed the sequencer already](../../../docs/design/revocation.md#caches-and-their-age-limits), so they wait without limit. Other writes wait for at most 1.5 s. |
 | Serve accounts until the sequencer has answered, as before | A shard that is cut off would let a deactivated key order on the other shards. |
 
 **Cost.** An account write takes two more commits, shared by all writes of that moment. The sequencer's state grows by the size of the accounts, contacts included. After a start of most of
