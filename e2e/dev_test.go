@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )

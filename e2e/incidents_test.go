@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/sim/chaos"
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/history"

@@ -21,11 +21,9 @@ func listAnchors(page string) (anchors []string) {
 }
 
 func TestManualLinksResolve(t *testing.T) {
-	pages, err := filepath.Glob("../docs/*.md")
-	testutil.RequireNoError(t, err)
-	pages = slices.Concat(pages, testutil.Must(filepath.Glob("../journal/*.md")), testutil.Must(filepath.Glob("../journal/fixes/*/*.md")))
+	pages := slices.Concat(listManualPages(), testutil.Must(filepath.Glob("../journal/*.md")), testutil.Must(filepath.Glob("../journal/fixes/*/*.md")))
 	relativeLink := regexp.MustCompile(`\]\(([\w./-]*)(?:#([\w-]+))?\)`)
-	for _, page := range append(pages, "../README.md", "../CONTRIBUTING.md") {
+	for _, page := range append(pages, "../CHANGELOG.md", "../CONTRIBUTING.md") {
 		for _, link := range relativeLink.FindAllStringSubmatch(readText(t, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {

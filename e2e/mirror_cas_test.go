@@ -18,7 +18,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testlog"

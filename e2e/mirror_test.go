@@ -13,7 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"

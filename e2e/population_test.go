@@ -28,7 +28,7 @@ import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/chaos"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/populate"

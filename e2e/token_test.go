@@ -12,7 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/internal/sim/chaos"
 	"heliotrope.example/mtca/internal/testcluster"

@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 // incidentCommand lists the steps of a mass replacement.

@@ -16,7 +16,7 @@ import (
 	"heliotrope.example/mtca/internal/inspect"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )

@@ -13,7 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

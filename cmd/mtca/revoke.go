@@ -13,7 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 type revokeCertificateCommand struct {

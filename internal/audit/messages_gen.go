@@ -5,7 +5,7 @@ package audit
 import (
 	"github.com/tinylib/msgp/msgp"
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

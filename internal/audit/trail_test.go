@@ -14,7 +14,7 @@ import (
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"

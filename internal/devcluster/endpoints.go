@@ -13,7 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/durablefile"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/mtc"
 )

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/exclusive"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/testdns"
 )
 

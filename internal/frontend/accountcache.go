@@ -10,7 +10,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"heliotrope.example/mtca/internal/frontend/jws"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 

@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/profile"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // Estimates of CPU time (journal/admission-control.md). The connection pays for the bytes of a request.

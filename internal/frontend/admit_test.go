@@ -7,7 +7,7 @@ import (
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 func TestClientChoosesNeitherItsIdentityNorItsCost(t *testing.T) {

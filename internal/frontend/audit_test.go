@@ -22,7 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )

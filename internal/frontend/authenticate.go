@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/frontend/nonce"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // redeemTimeout bounds the wait for the frontend that issued a nonce. A client answers badNonce

@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // While the sequencer or the mirrors are unavailable, orders are still validated and finalized, and their entries wait in

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"

@@ -7,7 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // fetchControl merges what all shards know about the request's account and identifiers, until isSufficient accepts the result.

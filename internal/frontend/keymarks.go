@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 

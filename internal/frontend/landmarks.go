@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )

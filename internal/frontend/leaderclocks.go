@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // clockReading is the time of a shard's leader in a reply that arrived at receiptTime.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // These functions tell a tool that fills shards offline where a frontend stores a record, and by which URL it serves it.

@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // FuzzParseResourceURLs requires that each resource has exactly one URL.

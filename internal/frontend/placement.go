@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/frontend/routing"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // optionalShardTimeout bounds the wait for a shard without which a request can continue.

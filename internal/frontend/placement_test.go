@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

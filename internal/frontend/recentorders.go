@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/reader/readerapi"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/routing"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 const (

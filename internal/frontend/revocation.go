@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/reader/readerapi"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -1,6 +1,6 @@
 package frontend
 
-import "heliotrope.example/mtca/internal/shard/shardapi"
+import "heliotrope.example/mtca/internal/api/shardapi"
 
 // Suspend refuses new accounts, orders and finalizations until the next Reload, because the operator has replaced the
 // policy and the frontend could not load the new one. Downloads and revocations continue.

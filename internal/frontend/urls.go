@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // The first segment of a path selects its endpoint.

@@ -4,7 +4,7 @@ import (
 	"crypto/x509"
 	"fmt"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )

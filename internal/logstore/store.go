@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/durablefile"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

@@ -3,7 +3,7 @@ package mirror
 import (
 	"net/http"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/mtc"
 )
 

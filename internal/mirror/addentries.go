@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

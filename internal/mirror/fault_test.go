@@ -10,7 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/sim/simhttp"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )

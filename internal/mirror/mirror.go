@@ -21,8 +21,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

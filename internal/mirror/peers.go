@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/mtc"
 )
 

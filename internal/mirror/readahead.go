@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 

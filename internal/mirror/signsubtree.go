@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/mtc"
 )
 

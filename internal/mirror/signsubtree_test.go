@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/connectionlimit"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

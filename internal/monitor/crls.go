@@ -10,7 +10,7 @@ import (
 	"sort"
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )

@@ -10,7 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"

@@ -15,7 +15,7 @@ import (
 
 	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 // A mirror compares less often, because its peers belong to other operators.

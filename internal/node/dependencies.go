@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/internal/validation/resolver"

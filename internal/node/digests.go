@@ -9,7 +9,7 @@ import (
 	"os"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 func formatDigest(content []byte) string {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 // caExpiryNotice leaves time to have a new CA trusted.

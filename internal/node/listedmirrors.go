@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/verify"
 )

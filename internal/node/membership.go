@@ -15,7 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/timeutil"
 )

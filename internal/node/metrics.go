@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 func convertToGauge(value bool) float64 {

@@ -24,7 +24,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/hugepages"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/socketloop"

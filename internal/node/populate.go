@@ -14,7 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/shard"
 	"heliotrope.example/mtca/mtc"
 )

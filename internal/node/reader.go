@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"heliotrope.example/mtca/internal/clock"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"

@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"

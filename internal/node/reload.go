@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 // isReloadable reports whether a change of key takes effect without a restart.

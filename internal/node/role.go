@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/revocation"

@@ -2,7 +2,7 @@ package node
 
 import (
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/shard"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"

@@ -7,7 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/longpoll"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )

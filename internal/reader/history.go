@@ -3,7 +3,7 @@ package reader
 import (
 	"fmt"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 // lastEventCount is the length of Head.LastEvents.

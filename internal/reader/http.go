@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader/landmarkproof"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
 )

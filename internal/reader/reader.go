@@ -19,9 +19,9 @@ import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/publichttp"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

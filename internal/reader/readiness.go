@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 // maxCopyDuration exceeds the timeout of the copier's requests, so the loss of the sequencer ends a copy earlier.

@@ -3,7 +3,7 @@ package reader
 import (
 	"golang.org/x/sync/errgroup"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

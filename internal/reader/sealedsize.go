@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/publichttp"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 const (

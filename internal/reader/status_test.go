@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"

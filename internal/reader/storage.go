@@ -7,7 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 var errStorageLost = errors.New("files of the reader are deleted or unreadable")

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 )

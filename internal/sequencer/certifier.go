@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/state"

@@ -1,6 +1,6 @@
 package sequencer
 
-import "heliotrope.example/mtca/internal/sequencer/sequencerapi"
+import "heliotrope.example/mtca/internal/api/sequencerapi"
 
 // replyWhenListed is replyWithResult for a revocation. It delays a success until the signed list has the
 // revocation, so that the caller's next snapshot does, but for at most sequencerapi.LongPollTimeout.

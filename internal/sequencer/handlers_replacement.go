@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )

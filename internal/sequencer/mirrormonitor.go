@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/mtc"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )

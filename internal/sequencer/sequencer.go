@@ -21,7 +21,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )

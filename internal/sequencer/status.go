@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // A backlog is the finalized entries that await certification by one CA. It is only on disk, and keeps growing while that CA's sequencer or the

@@ -20,7 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/retention"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 )

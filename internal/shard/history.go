@@ -8,8 +8,8 @@ import (
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 

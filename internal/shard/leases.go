@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // leaseTracker delays every reply that reveals a key change or deactivation until no frontend can

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"

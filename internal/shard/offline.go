@@ -9,7 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/raftgroup"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 func TestPersistUntilIsTheDeadlineOfTheEntry(t *testing.T) {

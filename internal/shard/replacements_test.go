@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 func TestReplacementClaimLastsAsLongAsItsOrder(t *testing.T) {

@@ -1,9 +1,9 @@
 package statuspage
 
 import (
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 type incident struct {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/node/nodeapi"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/activity"
 	"heliotrope.example/mtca/mtc"

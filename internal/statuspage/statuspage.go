@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"

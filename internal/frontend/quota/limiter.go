@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // Shard is a frontend's route to one shard.

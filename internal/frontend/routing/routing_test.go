@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 const requestTimeout = 5500 * time.Millisecond

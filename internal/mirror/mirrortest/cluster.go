@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/sim/simhttp"
 	"heliotrope.example/mtca/internal/testutil"

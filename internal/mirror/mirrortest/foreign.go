@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"

@@ -5,7 +5,7 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 const (

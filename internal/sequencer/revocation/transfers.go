@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 )
 

@@ -12,8 +12,8 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 // ListLogs returns the published sizes of all logs.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )

@@ -22,7 +22,7 @@ import (
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/reader"

@@ -4,7 +4,7 @@ package state
 
 import (
 	"github.com/tinylib/msgp/msgp"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

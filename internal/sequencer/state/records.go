@@ -3,7 +3,7 @@ package state
 import (
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

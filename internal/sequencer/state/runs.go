@@ -10,7 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/audit"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 

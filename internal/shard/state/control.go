@@ -6,7 +6,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/hashindex"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 

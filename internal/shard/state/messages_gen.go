@@ -4,7 +4,7 @@ package state
 
 import (
 	"github.com/tinylib/msgp/msgp"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -3,7 +3,7 @@ package state
 import (
 	"errors"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )

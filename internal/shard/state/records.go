@@ -3,8 +3,8 @@ package state
 import (
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 

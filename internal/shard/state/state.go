@@ -17,7 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/counters"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer/buffertest"
 	"heliotrope.example/mtca/mtc"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 

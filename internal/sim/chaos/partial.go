@@ -5,7 +5,7 @@ import (
 	"path"
 	"sync/atomic"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/load"
 )
 

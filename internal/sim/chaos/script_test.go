@@ -11,7 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 )

@@ -20,7 +20,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/testkey"
 	"heliotrope.example/mtca/internal/testdns"

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"heliotrope.example/mtca/internal/acmeclient"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

@@ -15,7 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	acmefrontend "heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
 )

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 

@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/shard"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/testkey"
 	"heliotrope.example/mtca/internal/validation"

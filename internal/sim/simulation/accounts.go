@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // runAccountChanges registers and deactivates accounts, from number on. Only a loss of the shard's data may undo a

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // FirstAgingSeed is the first archive seed in which days of running time pass among the faults, so that the sequencer deletes records.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )

@@ -11,7 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/walarchive"
 )

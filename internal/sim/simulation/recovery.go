@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/raftgroup"
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )

@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
 )

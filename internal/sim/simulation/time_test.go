@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // startOrderUntilLogged returns a new order once the sequencer has appended its entry.

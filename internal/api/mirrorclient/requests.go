@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

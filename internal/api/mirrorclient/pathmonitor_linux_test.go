@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

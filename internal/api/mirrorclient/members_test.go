@@ -8,7 +8,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

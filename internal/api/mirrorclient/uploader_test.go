@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"

@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/mtc"
 )
 

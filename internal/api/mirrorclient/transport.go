@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/hostdial"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/useragent"
 )
 
