@@ -290,7 +290,7 @@ func (s *acmeServer) sendIncomplete(address, text string) (*acmeResponse, error)
 	return &acmeResponse{response, body}, err
 }
 
-func TestOversizedNestedAndSlowRequestsAreRefusedInBoundedMemory(t *testing.T) {
+func TestOversizedNestedAndSlowRequestsAreRejectedInBoundedMemory(t *testing.T) {
 	t.Parallel()
 	const requestCount, maxPeakKiB = 64, 256 << 10
 	s := startACMEServer(t)

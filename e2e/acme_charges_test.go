@@ -73,7 +73,7 @@ func TestCheckThatTwoFrontendsRunIsChargedOnce(t *testing.T) {
 	s.checkOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newOrderRequest("issued.test"))
 }
 
-func TestRateLimitsHoldWhileFrontendsRestartAndStop(t *testing.T) {
+func TestRateLimitsApplyWhileFrontendsRestartAndStop(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t)
 	s.reloadFrontends(t, func(cluster *config.Cluster) {
@@ -98,7 +98,7 @@ func TestRateLimitsHoldWhileFrontendsRestartAndStop(t *testing.T) {
 	}
 }
 
-func TestRateLimitsHoldAfterARestartOfAllFrontends(t *testing.T) {
+func TestRateLimitsApplyAfterARestartOfAllFrontends(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t)
 	s.reloadFrontends(t, func(cluster *config.Cluster) {
@@ -114,7 +114,7 @@ func TestRateLimitsHoldAfterARestartOfAllFrontends(t *testing.T) {
 		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))
 }
 
-func TestRateLimitsHoldAfterACrashOfAllFrontendsAndTheShards(t *testing.T) {
+func TestRateLimitsApplyAfterACrashOfAllFrontendsAndTheShards(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t)
 	s.reloadFrontends(t, func(cluster *config.Cluster) {

@@ -181,7 +181,7 @@ func (r *acmeResponse) checkProblem(t *testing.T, expectedStatus int, expectedTy
 	t.Helper()
 	var problem acme.Problem
 	r.decode(t, expectedStatus, &problem)
-	checkRefusal(t, &problem, expectedType, expectedDetail)
+	checkRejection(t, &problem, expectedType, expectedDetail)
 	return problem
 }
 

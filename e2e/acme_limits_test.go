@@ -131,7 +131,7 @@ func TestRateLimits(t *testing.T) {
 		s.reloadFrontends(t, func(cluster *config.Cluster) { cluster.Policy.BlockedNamesFile = path })
 		s.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("*.bank.test")).checkProblem(t, 400, acme.RejectedIdentifier, "bank.test")
 		_, err := owner.CompleteOrder(t.Context(), ready)
-		checkRefusal(t, err, acme.RejectedIdentifier, "www.bank.test")
+		checkRejection(t, err, acme.RejectedIdentifier, "www.bank.test")
 	})
 }
 

@@ -41,7 +41,7 @@ func startSlowSite(t *testing.T, cluster *testcluster.Cluster, owner *account) s
 	return site
 }
 
-func TestSlowChecksAreHeldAndResumed(t *testing.T) {
+func TestSlowChecksAreSuspendedAndResumed(t *testing.T) {
 	t.Parallel()
 	resolver := testutil.Must(testdns.Start(testdns.Config{}))
 	t.Cleanup(func() { _ = resolver.Close() })

@@ -203,12 +203,12 @@ func recordAuditedEvents(cluster *testcluster.Cluster, a auditor) (check func())
 	testutil.RequireNoError(t, response.Body.Close())
 
 	_, err = subscriber.ObtainCertificate(ctx, "Rejected.invalid")
-	checkRefusal(t, err, acme.RejectedIdentifier, "")
+	checkRejection(t, err, acme.RejectedIdentifier, "")
 	badCSR := testutil.Must(subscriber.PrepareOrder(ctx, "csr.audited.test"))
-	checkRefusal(t, subscriber.Client.Finalize(ctx, subscriber.Account, badCSR, createCSR(generateKey(t), "other.test")), acme.BadCSR, "")
+	checkRejection(t, subscriber.Client.Finalize(ctx, subscriber.Account, badCSR, createCSR(generateKey(t), "other.test")), acme.BadCSR, "")
 	testutil.RequireNoError(t, testdns.ControlClient{URL: cluster.DNSControlURL}.AddRecord(ctx, "caa.test", "CAA", `0 issue "other.test"`))
 	_, err = subscriber.ObtainCertificate(ctx, "caa.test")
-	checkRefusal(t, err, acme.CAA, "")
+	checkRejection(t, err, acme.CAA, "")
 	subscriber.Solver = acmeclient.DNSSolver{ChangeRecord: func(context.Context, string, string, string) error { return nil }}
 	if _, err = subscriber.ObtainCertificate(ctx, "xn--bcher-kva.test"); err == nil {
 		t.Fatal("a validation without a TXT record succeeded")

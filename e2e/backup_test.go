@@ -32,7 +32,7 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 	}
 
 	cluster.StartNodes("wal-archive-1", "shard-1-1")
-	waitUntilAnswering(t, cluster, "shard-1-1")
+	waitUntilResponding(t, cluster, "shard-1-1")
 	cluster.RunCommand("admin", "recover", "--yes", "--config", cluster.GetNode("shard-1-1").ConfigFile)
 	cluster.StartNodes("shard-1-2", "shard-1-3")
 	cluster.WaitForLeader("shard-1")
@@ -47,8 +47,8 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }
 
-// waitUntilAnswering waits until the role of the named node has started, ready or not.
-func waitUntilAnswering(t *testing.T, cluster *testcluster.Cluster, name string) {
+// waitUntilResponding waits until the role of the named node has started, ready or not.
+func waitUntilResponding(t *testing.T, cluster *testcluster.Cluster, name string) {
 	t.Helper()
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		if status := cluster.GetStatus(name); status.PID == 0 || status.Reason == "starting" {

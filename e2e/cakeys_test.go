@@ -15,9 +15,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/provision"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -117,7 +117,7 @@ func (k *keyChange) replaceCertificate(certificate *testcluster.Certificate) *te
 	testutil.RequireNoError(k.t, owner.Client.Authorize(ctx, owner.Account, order, owner.Solver))
 	renewed := testutil.Must(owner.CompleteOrder(ctx, order))
 	_, err := owner.Client.CreateOrder(ctx, owner.Account, request)
-	checkRefusal(k.t, err, acme.AlreadyReplaced, "")
+	checkRejection(k.t, err, acme.AlreadyReplaced, "")
 	return renewed
 }
 
@@ -271,7 +271,7 @@ func TestCAKeyChangeUnderLoad(t *testing.T) {
 	}
 	k.Restart()
 	checkDownload(t, renewed)
-	checkRefusal(t, finalizeWithKey(ctx, subscriber, compromised.Key), acme.BadCSR, "compromised")
+	checkRejection(t, finalizeWithKey(ctx, subscriber, compromised.Key), acme.BadCSR, "compromised")
 	k.obtainFrom(newCAID, subscriber, "last.test")
 	testutil.Must(testcluster.FetchCheckpoint(ctx, k.Mirrors[0].LogURL)) // Mirrors keep serving the retired CA's log.
 }
@@ -328,10 +328,10 @@ func TestReserveTakesOverFromALostCA(t *testing.T) {
 		testutil.Must(subscriber.Client.Post(ctx, subscriber.Account, order.URL, nil, &current))
 		return current.Status == acme.StatusInvalid
 	})
-	checkRefusal(t, finalizeWithKey(ctx, subscriber, compromised.Key), acme.BadCSR, "compromised")
+	checkRejection(t, finalizeWithKey(ctx, subscriber, compromised.Key), acme.BadCSR, "compromised")
 	checkEqual(t, "the renewal is due", k.isRenewalDue(issued), true)
 	checkEqual(t, "the issuer of the renewal", k.replaceCertificate(issued).Issuer.String(), newCAID)
-	checkRefusal(t, subscriber.Client.RevokeCertificate(ctx, subscriber.Account, issued.Certificate.Raw, 0), acme.Unauthorized, "is retired")
+	checkRejection(t, subscriber.Client.RevokeCertificate(ctx, subscriber.Account, issued.Certificate.Raw, 0), acme.Unauthorized, "is retired")
 	if _, err := testcluster.VerifyPEM(k.NewVerifier(t), issued.PEM); !errors.Is(err, verify.ErrUntrusted) {
 		t.Errorf("with the new %s, the lost CA's certificate gives the error %v", provision.TrustFile, err)
 	}

@@ -84,7 +84,7 @@ func TestCheckVerifiesRecordedLandmarkCertificates(t *testing.T) {
 			recordCount++
 		}
 	}
-	hasPassed := slices.ContainsFunc(result.Promises, func(verdict check.Verdict) bool {
+	hasPassed := slices.ContainsFunc(result.Promises, func(verdict check.Result) bool {
 		return verdict.Promise == check.Certificates && verdict.Outcome == check.Passed
 	})
 	if recordCount == 0 || !hasPassed {
@@ -94,9 +94,9 @@ func TestCheckVerifiesRecordedLandmarkCertificates(t *testing.T) {
 
 func runScenario(t *testing.T, name string, flags ...string) (result chaos.Result) {
 	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only", "--source=.."}, flags...)...)
-	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
+	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Results) == 0 || len(result.Promises) == 0 {
 		t.Errorf("the run has %d faults, a measured capacity of %.0f, %d verdicts and %d promises",
-			len(result.Faults), result.Capacity, len(result.Verdicts), len(result.Promises))
+			len(result.Faults), result.Capacity, len(result.Results), len(result.Promises))
 	}
 	return result
 }
@@ -146,15 +146,15 @@ func TestOverloadScenarios(t *testing.T) {
 			}
 			// Without a refusal, the generator's own bound would have kept the overload from the server.
 			// The orders of a warm-up, which do not count, could hold that bound for the whole run.
-			maxInFlight, refusal := "4000", load.OutcomeRefused
+			maxInFlight, refusal := "4000", load.OutcomeRejected
 			if name == "overload-connections" { // It must fill the queue of handshakes.
 				maxInFlight, refusal = "12000", load.OutcomeConnection
 			}
 			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight", maxInFlight, noWarmUpFlag).Load
-			refusedCount := report.Orders.Outcomes[refusal] + report.Flood.Outcomes[refusal]
+			rejectedCount := report.Orders.Outcomes[refusal] + report.Flood.Outcomes[refusal]
 			t.Logf("outcomes %v, of the flood %v; first errors: %q", report.Orders.Outcomes, report.Flood.Outcomes, report.Examples)
-			if refusedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
-				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", refusedCount, report.Traffic.MissingRetryAfter)
+			if rejectedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
+				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", rejectedCount, report.Traffic.MissingRetryAfter)
 			}
 		})
 	}

@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
+func TestCheckStorageFindsCorruptionToEveryKindOfFile(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, segmentSize+100))
 	load := cluster.StartLoad(t, true)
@@ -48,7 +48,7 @@ func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
 				requireStorageCheck(t, cluster, name, false, "is damaged")
 				if original, err := os.ReadFile(aside); err == nil && len(original) > 0 {
 					testutil.RequireNoError(t, os.WriteFile(path, original, 0o600))
-					damageFile(t, path, func(size int) int { return size / 4 })
+					corruptFile(t, path, func(size int) int { return size / 4 })
 					requireStorageCheck(t, cluster, name, false, "is damaged")
 				}
 				testutil.RequireNoError(t, os.Rename(aside, path))

@@ -14,7 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
+func TestNodeWithAWrongClockRejectsOnlyWhatDependsOnTheTime(t *testing.T) {
 	t.Parallel()
 	if err := chaos.CheckClockFaults(); err != nil {
 		testutil.SkipUnlessCI(t, "%v", err)
@@ -31,22 +31,22 @@ func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
 			}
 			defer response.Body.Close()
 			body, err := io.ReadAll(response.Body)
-			isRefusal, retryAfter := expected == http.StatusServiceUnavailable, response.Header.Get("Retry-After")
-			if response.StatusCode != expected || (retryAfter != "") != isRefusal || isRefusal && !bytes.Contains(body, []byte("clock")) {
+			isRejection, retryAfter := expected == http.StatusServiceUnavailable, response.Header.Get("Retry-After")
+			if response.StatusCode != expected || (retryAfter != "") != isRejection || isRejection && !bytes.Contains(body, []byte("clock")) {
 				return fmt.Errorf("%s has status %d, Retry-After %q and the body %.200q, expected status %d", url, response.StatusCode, retryAfter, body, expected)
 			}
 			return err
 		}
 		for _, test := range []struct {
-			node, refusedURL, servedURL string
-			usualStatus                 int
-			client                      *http.Client
+			node, rejectedURL, servedURL string
+			usualStatus                  int
+			client                       *http.Client
 		}{
 			{"frontend-1", renewalURL, r.Endpoints.ACMEDirectory, http.StatusBadRequest, cluster.NewHTTPClient(t)},
 			{"reader-1", r.Endpoints.LogURL + "/landmarks", r.Endpoints.LogURL + "/checkpoint", http.StatusOK, http.DefaultClient},
 		} {
 			fault := r.injectFault("clock+48h", test.node)
-			testutil.RequireNoError(t, checkStatus(test.client, test.refusedURL, http.StatusServiceUnavailable)) // The first request after the step is refused.
+			testutil.RequireNoError(t, checkStatus(test.client, test.rejectedURL, http.StatusServiceUnavailable)) // The first request after the step is refused.
 			testutil.RequireNoError(t, checkStatus(test.client, test.servedURL, http.StatusOK))
 			r.waitForReason(fault.Nodes, "48h0m0s ahead")
 			if test.node == "reader-1" { // It has no vote on a mirror's clock.
@@ -57,7 +57,7 @@ func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
 			}
 			r.repairFaults(fault)
 			r.waitUntilIssuing()
-			testutil.RequireNoError(t, testcluster.RetryOverloadRefusals(func() error { return checkStatus(test.client, test.refusedURL, test.usualStatus) }))
+			testutil.RequireNoError(t, testcluster.RetryOverloadRejections(func() error { return checkStatus(test.client, test.rejectedURL, test.usualStatus) }))
 		}
 	})
 	requireEveryPromise(t, result)

@@ -8,7 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 )
 
-func TestFinalizingARefusedOrderGivesAFinalAnswer(t *testing.T) {
+func TestFinalizingARejectedOrderGivesAFinalResponse(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, "--frontends", "1")
 	owner := s.newAccount(t)

@@ -66,13 +66,13 @@ func requireEveryPromise(t *testing.T, result *chaos.Result) {
 func requireAudit(t *testing.T, result *chaos.Result) {
 	t.Helper()
 	for _, promise := range []check.Promise{check.NoFork, check.MirrorOrder, check.CopiesAgree, check.Certificates, check.Logged, check.Stored} {
-		verdict := result.Promises[slices.IndexFunc(result.Promises, func(verdict check.Verdict) bool { return verdict.Promise == promise })]
+		verdict := result.Promises[slices.IndexFunc(result.Promises, func(verdict check.Result) bool { return verdict.Promise == promise })]
 		if verdict.Outcome != check.Passed {
 			t.Errorf("%s: %s, with %s\n%s", verdict.Description, verdict.Outcome, verdict.FormatCounts(), strings.Join(verdict.Examples, "\n"))
 		}
 	}
-	if result.Incomplete != "" || result.Load.WrongAnswers > 0 {
-		t.Errorf("the run has %d wrong answers, and the recovery error %q", result.Load.WrongAnswers, result.Incomplete)
+	if result.Incomplete != "" || result.Load.WrongResponses > 0 {
+		t.Errorf("the run has %d wrong answers, and the recovery error %q", result.Load.WrongResponses, result.Incomplete)
 	}
 }
 

@@ -135,9 +135,9 @@ func TestFrontendDoesNotIssueUnderAReplacedPolicy(t *testing.T) {
 	writeList("frontend-2", "bank.test\nnot a name\n")
 	checkCommandFails(t, cluster.Program, []string{"admin", "reload", "--config", cluster.GetNode("frontend-2").ConfigFile}, "line 2")
 	_, err = subscriber.PrepareOrder(t.Context(), "www.bank.test")
-	checkRefusal(t, err, acme.ServerInternal, "current issuance policy")
+	checkRejection(t, err, acme.ServerInternal, "current issuance policy")
 	_, err = subscriber.CompleteOrder(t.Context(), prepared)
-	checkRefusal(t, err, acme.ServerInternal, "current issuance policy")
+	checkRejection(t, err, acme.ServerInternal, "current issuance policy")
 	_, err = subscriber.Client.DownloadCertificate(t.Context(), subscriber.Account, issued.Order.Certificate, acme.MediaTypeChain)
 	testutil.RequireNoError(t, err)
 	waitForHealth(t, cluster, "degraded", 1, "frontend-2 is not ready: the issuance policy was replaced")
@@ -147,7 +147,7 @@ func TestFrontendDoesNotIssueUnderAReplacedPolicy(t *testing.T) {
 	reloadNodes(t, cluster, "frontend-2")
 	waitForHealth(t, cluster, "healthy", 0, "")
 	_, err = subscriber.PrepareOrder(t.Context(), "www.bank.test")
-	checkRefusal(t, err, acme.RejectedIdentifier, "bank.test")
+	checkRejection(t, err, acme.RejectedIdentifier, "bank.test")
 
 	t.Log("The cluster file of frontend-2 is unreadable.")
 	clusterPath := testutil.Must(config.LoadNode(cluster.GetNode("frontend-2").ConfigFile)).Files.Cluster
@@ -155,7 +155,7 @@ func TestFrontendDoesNotIssueUnderAReplacedPolicy(t *testing.T) {
 	writeText(t, clusterPath, "[policy")
 	checkCommandFails(t, cluster.Program, []string{"admin", "reload", "--config", cluster.GetNode("frontend-2").ConfigFile}, clusterPath)
 	_, err = subscriber.PrepareOrder(t.Context(), "other.test")
-	checkRefusal(t, err, acme.ServerInternal, "current issuance policy")
+	checkRejection(t, err, acme.ServerInternal, "current issuance policy")
 	writeText(t, clusterPath, clusterText)
 	reloadNodes(t, cluster, "frontend-2")
 
@@ -179,7 +179,7 @@ func TestEachIssuanceIsCountedOnce(t *testing.T) {
 	checkEqual(t, "issuances", sumMetric(t, cluster, "mtca_frontend_issuance_duration_seconds_count", cluster.ListNames()...), 2)
 }
 
-func TestStatusAddressRefusesForeignHostNames(t *testing.T) {
+func TestStatusAddressRejectsForeignHostNames(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	for _, test := range []struct {

@@ -17,8 +17,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
-	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/sim/chaos"
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/history"
@@ -129,7 +129,7 @@ func TestIncidentFlippedBitInNewestStoredEntries(t *testing.T) {
 		for _, target := range []string{"sequencer:leader", "sequencer:follower", "reader:any"} {
 			stopped := r.injectFault("stop", target) // After a kill, the newest entries of a replica are only in its Raft log.
 			tail := listFilesWithSuffix(t, stopped.Nodes[0].DataDirectory, "tail")[0]
-			damageFile(t, tail, func(size int) int { return size - 20 })
+			corruptFile(t, tail, func(size int) int { return size - 20 })
 			r.repairFaults(stopped)
 			r.waitUntilIssuing()
 		}
@@ -182,7 +182,7 @@ func TestIncidentOverloadWithDelayedMirror(t *testing.T) {
 		r.repairFaults(delayed)
 	}, "--rate=2000", "--name-counts=10", "--no-retry", "--warm-up=0s", "--max-in-flight=4000")
 	requireEveryPromise(t, result)
-	if outcomes := result.Load.Orders.Outcomes; outcomes[load.OutcomeRefused] == 0 || result.Load.Orders.CountMisses() < 2*outcomes[load.OutcomeIssued] {
+	if outcomes := result.Load.Orders.Outcomes; outcomes[load.OutcomeRejected] == 0 || result.Load.Orders.CountMisses() < 2*outcomes[load.OutcomeIssued] {
 		t.Errorf("outcomes are %v, expected refusals and at least 3 times as many orders as certificates", outcomes)
 	}
 	for name, usage := range result.Load.Nodes {
@@ -304,17 +304,17 @@ func TestIncidentFormerLeaderAfterDeactivation(t *testing.T) {
 		r.repairFaults(paused)
 
 		isolated.Client.Retry = false
-		expectRefusal := func(url string, payload any) {
+		expectRejection := func(url string, payload any) {
 			_, err := isolated.Client.Post(t.Context(), isolated.Account, url, payload, nil)
 			if problem, ok := errors.AsType[*acme.Problem](err); !ok || problem.Type != acme.Unauthorized && problem.Status != http.StatusServiceUnavailable {
 				t.Errorf("%s returned the error %v after the deactivation, expected unauthorized or status 503", url, err)
 			}
 		}
-		expectRefusal(order.URL, nil)
+		expectRejection(order.URL, nil)
 		// The key is not recorded, so a leaf for it has no order.
-		expectRefusal(order.Finalize, acmeclient.NewFinalizeRequest(csr))
+		expectRejection(order.Finalize, acmeclient.NewFinalizeRequest(csr))
 		r.repairFaults(partition)
 		r.waitUntilIssuing()
-		expectRefusal(order.Finalize, acmeclient.NewFinalizeRequest(csr))
+		expectRejection(order.Finalize, acmeclient.NewFinalizeRequest(csr))
 	}))
 }

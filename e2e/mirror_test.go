@@ -11,16 +11,16 @@ import (
 	"strings"
 	"testing"
 
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
-func TestMirrorsRecoverFromOldEmptyAndDamagedDisksWithoutNewOrders(t *testing.T) {
+func TestMirrorsRecoverFromOldEmptyAndCorruptDisksWithoutNewOrders(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	subscriber := cluster.NewSubscriber(t)

@@ -59,7 +59,7 @@ func TestPausedNamesUnderLoad(t *testing.T) {
 	owner.obtain(t, "*.second.test")
 
 	_, err := owner.PrepareOrder(ctx, "xn--bcher-kva.test")
-	checkRefusal(t, err, acme.RateLimited, link)
+	checkRejection(t, err, acme.RateLimited, link)
 	browser := s.NewHTTPClient(t)
 	for _, step := range []struct {
 		method, expectedText string
@@ -105,5 +105,5 @@ func TestPausesAndResumptionsSurviveARestore(t *testing.T) {
 	owner.obtain(t, "resumed.test")
 	owner.Client.Retry = false // It would wait out a 429.
 	_, err := owner.PrepareOrder(t.Context(), "paused.test")
-	checkRefusal(t, err, acme.RateLimited, link)
+	checkRejection(t, err, acme.RateLimited, link)
 }

@@ -117,7 +117,7 @@ func TestDNSPersist(t *testing.T) {
 		}
 		late := s.newPersistAccount(t, "late.test", fmt.Sprint("; persistUntil=", time.Now().Add(time.Minute).Unix()))
 		_, err := late.PrepareOrder(t.Context(), "late.test")
-		checkRefusal(t, err, acme.IncorrectResponse, "persists until")
+		checkRejection(t, err, acme.IncorrectResponse, "persists until")
 	})
 	t.Run("a deleted record authorizes no further validation", func(t *testing.T) {
 		owner := s.newPersistAccount(t, "withdrawn.test", "; policy=wildcard")
@@ -125,7 +125,7 @@ func TestDNSPersist(t *testing.T) {
 		value := fmt.Sprintf("%q", s.CAAIdentity+"; accounturi="+owner.url+"; policy=wildcard")
 		testutil.RequireNoError(t, testdns.ControlClient{URL: s.DNSControlURL}.RemoveRecord(t.Context(), "_validation-persist.withdrawn.test", "TXT", value))
 		_, err := owner.PrepareOrder(t.Context(), "*.withdrawn.test")
-		checkRefusal(t, err, acme.IncorrectResponse, "no TXT record")
+		checkRejection(t, err, acme.IncorrectResponse, "no TXT record")
 	})
 	t.Run("CAA selects the method", func(t *testing.T) {
 		for index, method := range []string{"dns-persist-01", "ca-tbr-22", "dns-01"} {
@@ -133,7 +133,7 @@ func TestDNSPersist(t *testing.T) {
 			testutil.RequireNoError(t, testdns.ControlClient{URL: s.DNSControlURL}.AddRecord(t.Context(), name, "CAA",
 				fmt.Sprintf(`0 issue "%s; validationmethods=%s"`, s.CAAIdentity, method)))
 			if _, err := s.newPersistAccount(t, name, "").ObtainCertificate(t.Context(), name); method == "dns-01" {
-				checkRefusal(t, err, acme.CAA, "validationmethods")
+				checkRejection(t, err, acme.CAA, "validationmethods")
 			} else {
 				testutil.RequireNoError(t, err)
 			}

@@ -90,11 +90,11 @@ func (c *pruningCluster) waitForPruningOfOldCopies(index uint64, newCopies []str
 	return unpruned
 }
 
-// faultOldDisk is the only kind of damageDisk after which a node keeps its copy of the log.
+// faultOldDisk is the only kind of corruptDisk after which a node keeps its copy of the log.
 const faultOldDisk = 1
 
-// damageDisk applies the fault with number kind to the directory of a stopped node.
-func (c *pruningCluster) damageDisk(name string, kind int, backup string) {
+// corruptDisk applies the fault with number kind to the directory of a stopped node.
+func (c *pruningCluster) corruptDisk(name string, kind int, backup string) {
 	directory := c.GetNode(name).DataDirectory
 	removeFiles := func(suffix string) {
 		for _, path := range listFilesWithSuffix(c.t, directory, suffix) {
@@ -152,7 +152,7 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 		var newCopies []string
 		for index, name := range faulty {
 			kind := (int(round) + index) % faultKindCount
-			c.damageDisk(name, kind, filepath.Join(backups, name))
+			c.corruptDisk(name, kind, filepath.Join(backups, name))
 			if kind != faultOldDisk {
 				newCopies = append(newCopies, name)
 			}

@@ -39,14 +39,14 @@ func startRecordedLoad(t *testing.T, cluster *testcluster.Cluster, workloadFlags
 	return func(furtherReaders map[string]string) *check.Summary {
 		stop()
 		testutil.RequireNoError(t, errors.Join(run.Wait(), generator.Reread(t.Context()), settings.History.Close()))
-		if report.Orders.CountMisses() > 0 || report.WrongAnswers > 0 {
-			t.Errorf("%d orders failed, and %d responses were wrong: %v", report.Orders.CountMisses(), report.WrongAnswers, report.Examples)
+		if report.Orders.CountMisses() > 0 || report.WrongResponses > 0 {
+			t.Errorf("%d orders failed, and %d responses were wrong: %v", report.Orders.CountMisses(), report.WrongResponses, report.Examples)
 		}
 		input := check.Config{History: directory, Trust: cluster.TrustConfig, Timeout: testcluster.Timeout, FurtherReaders: furtherReaders}
 		input.Readers, input.Mirrors = cluster.ListLogServers()
 		summary := testutil.Must(check.Run(t.Context(), input))
-		verdicts := slices.DeleteFunc(summary.Evaluate(false), func(verdict check.Verdict) bool { return verdict.Promise == check.Latency })
-		testutil.RequireNoError(t, errors.Join(check.WriteVerdicts(t.Output(), verdicts), check.JoinFailures(verdicts)))
+		verdicts := slices.DeleteFunc(summary.Evaluate(false), func(verdict check.Result) bool { return verdict.Promise == check.Latency })
+		testutil.RequireNoError(t, errors.Join(check.WriteResults(t.Output(), verdicts), check.JoinFailures(verdicts)))
 		return summary
 	}
 }

@@ -25,14 +25,14 @@ import (
 // limitingTransport answers the request after an alreadyReplaced with status 429, and the next one for renewal information with 503.
 type limitingTransport struct {
 	acmeclient.Transport
-	refusedPath      string // gets status 400, unless it is empty
+	rejectedPath     string // gets status 400, unless it is empty
 	isLimited        bool
-	refusalCount     int
+	rejectionCount   int
 	failsRenewalInfo bool
 }
 
 func (l *limitingTransport) RoundTrip(ctx context.Context, request acmeclient.Request) (*acmeclient.Response, error) {
-	if l.refusedPath != "" && strings.Contains(request.URL, l.refusedPath) {
+	if l.rejectedPath != "" && strings.Contains(request.URL, l.rejectedPath) {
 		return &acmeclient.Response{StatusCode: http.StatusBadRequest}, nil
 	}
 	if l.failsRenewalInfo && strings.Contains(request.URL, "/renewal") {
@@ -41,7 +41,7 @@ func (l *limitingTransport) RoundTrip(ctx context.Context, request acmeclient.Re
 	}
 	if l.isLimited && strings.HasSuffix(request.URL, "/new-order") {
 		l.isLimited, l.failsRenewalInfo = false, true
-		l.refusalCount++
+		l.rejectionCount++
 		return &acmeclient.Response{StatusCode: http.StatusTooManyRequests, RetryAfter: "86400"}, nil
 	}
 	response, err := l.Transport.RoundTrip(ctx, request)
@@ -60,13 +60,13 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 		AccountKeyPath: filepath.Join(directory, "account.pem"), OutputDirectory: directory, Timeout: testcluster.Timeout, Output: t.Output(),
 	}
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
-	requireFailure := func(refusedPath, expected string) {
+	requireFailure := func(rejectedPath, expected string) {
 		t.Helper()
-		transport.refusedPath = refusedPath
+		transport.rejectedPath = rejectedPath
 		if err := certrequest.Run(t.Context(), settings); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Fatalf("the run ended with %v, expected %q", err, expected)
 		}
-		transport.refusedPath = ""
+		transport.rejectedPath = ""
 	}
 	for _, path := range []string{"/finalize/", "/cert"} {
 		requireFailure(path, "HTTP 400")
@@ -89,7 +89,7 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	}))
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 	checkEqual(t, "saved serial number", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 4))
-	checkEqual(t, "refusals", transport.refusalCount, 3)
+	checkEqual(t, "refusals", transport.rejectionCount, 3)
 
 	// A run with a new key sends "replaces" after a 429, and then replaces the failed run's certificate for the old key.
 	requireFailure("/cert", "HTTP 400")
@@ -97,13 +97,13 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	transport.isLimited = true
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 	checkEqual(t, "serial number for the new key", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 6))
-	checkEqual(t, "refusals after the key change", transport.refusalCount, 5)
+	checkEqual(t, "refusals after the key change", transport.rejectionCount, 5)
 
 	// Without a 429 it omits "replaces", which needs the shard of the old certificate.
 	requireFailure("/finalize/", "HTTP 400")
 	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, certrequest.KeyFile)))
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
-	checkEqual(t, "refusals after the second key change", transport.refusalCount, 5)
+	checkEqual(t, "refusals after the second key change", transport.rejectionCount, 5)
 
 	// A run that was killed before it wrote order.json leaves that of the previous certificate.
 	orderPath := filepath.Join(directory, "order.json")
@@ -115,13 +115,13 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	runWithoutSavingOrder(settings)
 	transport.isLimited = true
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
-	checkEqual(t, "refusals after the killed run", transport.refusalCount, 6)
+	checkEqual(t, "refusals after the killed run", transport.rejectionCount, 6)
 	runWithoutSavingOrder(settings)
 	transport.isLimited = true
 	requireFailure("/finalize/", "HTTP 400")
 	transport.isLimited, transport.failsRenewalInfo = true, false
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
-	checkEqual(t, "refusals after a killed and a failed run", transport.refusalCount, 9)
+	checkEqual(t, "refusals after a killed and a failed run", transport.rejectionCount, 9)
 
 	// The server refuses "replaces" if that run had another account.
 	otherAccount := settings

@@ -135,7 +135,7 @@ func TestPausedSequencerLeaderResumesAfterRecover(t *testing.T) {
 		resumeOthers()
 		var commands errgroup.Group
 		for _, name := range followers {
-			waitUntilAnswering(t, r.Cluster, name)
+			waitUntilResponding(t, r.Cluster, name)
 			commands.Go(exec.CommandContext(t.Context(), r.Program, "admin", "recover", "--yes", "--config", r.GetNode(name).ConfigFile).Run)
 		}
 		testutil.RequireNoError(t, commands.Wait())

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/secretfile"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -43,7 +43,7 @@ func TestRoutineChangesUnderLoad(t *testing.T) {
 	runChange(0, "ticket 1", append([]string{"set-limit", "--count=1", "--comment=ticket 1"}, limitFlags...)...)
 	testutil.Must(limited.ObtainCertificate(ctx, "limited-1.test"))
 	_, err := limited.PrepareOrder(ctx, "limited-2.test")
-	checkRefusal(t, err, acme.RateLimited, "orders_per_account")
+	checkRejection(t, err, acme.RateLimited, "orders_per_account")
 	runChange(0, "No frontend", "remove-limit", limitFlags[0], "--subject="+limited.Account.URL)
 	obtainCertificate(t, limited, "limited-2.test")
 
@@ -53,16 +53,16 @@ func TestRoutineChangesUnderLoad(t *testing.T) {
 	writeText(t, keyPath, string(testutil.Must(secretfile.MarshalPrivateKey(keyOwner.Key))))
 	runChange(0, "xn--bcher-kva.test", "block", "--name=Bücher.test.", "--key="+keyPath)
 	_, err = owner.CompleteOrder(ctx, ready)
-	checkRefusal(t, err, acme.RejectedIdentifier, "policy forbids")
+	checkRejection(t, err, acme.RejectedIdentifier, "policy forbids")
 	_, err = keyOwner.PrepareOrder(ctx, "key.test")
-	checkRefusal(t, err, acme.Unauthorized, "")
+	checkRejection(t, err, acme.Unauthorized, "")
 	runChange(0, "blocked_key", "unblock", "--name=xn--bcher-kva.test", "--key="+keyPath)
 	obtainCertificate(t, keyOwner, "www.xn--bcher-kva.test")
 
 	ready = testutil.Must(owner.PrepareOrder(ctx, "suspended.test"))
 	runChange(0, "Suspended "+owner.Account.URL, "suspend-account", "--account="+path.Base(owner.Account.URL))
 	_, err = owner.CompleteOrder(ctx, ready)
-	checkRefusal(t, err, acme.Unauthorized, "suspended")
+	checkRejection(t, err, acme.Unauthorized, "suspended")
 	runChange(0, "already suspended", "suspend-account", "--account="+owner.Account.URL)
 	runChange(0, "Ended", "resume-account", "--account="+owner.Account.URL)
 	testutil.Must(owner.CompleteOrder(ctx, ready))
@@ -118,7 +118,7 @@ func TestRulesOutlastTheOutageOfAShard(t *testing.T) {
 	cluster.KillNodes(append(listReplicas("shard-1"), frontends...)...)
 	cluster.StartNodes(frontends...)
 	_, err := subscribers[1].PrepareOrder(t.Context(), "www.blocked.test")
-	checkRefusal(t, err, acme.RejectedIdentifier, "policy forbids")
+	checkRejection(t, err, acme.RejectedIdentifier, "policy forbids")
 	runRoutineChange(t, cluster, "frontend-1", 1, "shard-1, which orders the changes", "block", "--name=other.test")
 }
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )

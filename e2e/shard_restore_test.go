@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -56,7 +56,7 @@ func TestRestoredShardKeepsLaterAccountChanges(t *testing.T) {
 	}
 }
 
-func TestCertificatesThatARestoredShardLacksAreRevocableAndRenewable(t *testing.T) {
+func TestCertificatesThatARestoredShardIsMissingAreRevocableAndRenewable(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, "--shards", "1")
 	owner := s.newAccount(t)

@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestFrontendWithoutBlockedKeysRefusesSignedRequests(t *testing.T) {
+func TestFrontendWithoutBlockedKeysRejectsSignedRequests(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t).selectFrontend(0)
 	owner, readers := s.newAccount(t), s.ListNames(config.RoleReader)

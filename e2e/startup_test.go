@@ -103,7 +103,7 @@ func TestStartErrorsNameTheCauseAndChangeNothing(t *testing.T) {
 	}
 }
 
-func TestRunningClusterRefusesBadChanges(t *testing.T) {
+func TestRunningClusterRejectsBadChanges(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	node := cluster.GetNode("frontend-1")

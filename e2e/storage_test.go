@@ -83,8 +83,8 @@ func listFilesWithSuffix(t *testing.T, directory, suffix string) (paths []string
 	return paths
 }
 
-// damageFile flips a bit in a new copy of a file, which may be a hard link.
-func damageFile(t *testing.T, path string, getOffset func(size int) int) {
+// corruptFile flips a bit in a new copy of a file, which may be a hard link.
+func corruptFile(t *testing.T, path string, getOffset func(size int) int) {
 	t.Helper()
 	data, err := os.ReadFile(path)
 	testutil.RequireNoError(t, err)
@@ -101,7 +101,7 @@ func requireStorageCheck(t *testing.T, cluster *testcluster.Cluster, name string
 	}
 }
 
-func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
+func TestPrunedLogSurvivesEmptyAndCorruptDisks(t *testing.T) {
 	t.Parallel()
 	const size, minimumIndex = 5*segmentSize + 100, 3 * segmentSize
 	directory := filepath.Join(t.TempDir(), "log")
@@ -123,7 +123,7 @@ func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
 		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
 	}
 	for _, name := range damaged { // in the last bundle of the first segment
-		damageFile(t, listFilesWithSuffix(t, cluster.GetNode(name).DataDirectory, ".seg")[0], func(size int) int { return size - 100 })
+		corruptFile(t, listFilesWithSuffix(t, cluster.GetNode(name).DataDirectory, ".seg")[0], func(size int) int { return size - 100 })
 		requireStorageCheck(t, cluster, name, false, "segment 3: the block at offset")
 	}
 	cluster.StartNodes(append(emptied, damaged...)...)
@@ -137,7 +137,7 @@ func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
 		requireStorageCheck(t, cluster, name, true, fmt.Sprintf("entries [%d, %d)", minimumIndex, size+2))
 	}
 	requireStorageCheck(t, cluster, "shard-1-1", true, "No damage")
-	damageFile(t, listFilesWithSuffix(t, cluster.GetNode("shard-1-1").DataDirectory, ".sst")[0], func(int) int { return 10 })
+	corruptFile(t, listFilesWithSuffix(t, cluster.GetNode("shard-1-1").DataDirectory, ".sst")[0], func(int) int { return 10 })
 	requireStorageCheck(t, cluster, "shard-1-1", false, "checksum")
 }
 

@@ -42,7 +42,7 @@ func findProblem(err error) *acme.Problem {
 	return problem
 }
 
-func checkRefusal(t *testing.T, err error, expectedType acme.ProblemType, expectedDetail string) {
+func checkRejection(t *testing.T, err error, expectedType acme.ProblemType, expectedDetail string) {
 	t.Helper()
 	if problem := findProblem(err); problem == nil || problem.Type != expectedType || !strings.Contains(problem.Detail, expectedDetail) {
 		t.Fatalf("error %v, expected %s with %q", err, expectedType, expectedDetail)
@@ -64,7 +64,7 @@ func TestCAAIsCheckedAgainForEveryReusedAuthorization(t *testing.T) {
 	for _, name := range names {
 		testutil.RequireNoError(t, control.AddRecord(t.Context(), name, "CAA", `0 issue "other.test"`))
 		_, err := subscriber.ObtainCertificate(t.Context(), names...)
-		checkRefusal(t, err, acme.CAA, "issuance for "+name)
+		checkRejection(t, err, acme.CAA, "issuance for "+name)
 		testutil.RequireNoError(t, control.AddRecord(t.Context(), name, "CAA",
 			fmt.Sprintf(`0 issue "heliotrope.test; accounturi=%s; validationmethods=dns-01"`, subscriber.Account.URL)))
 	}
@@ -73,7 +73,7 @@ func TestCAAIsCheckedAgainForEveryReusedAuthorization(t *testing.T) {
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{first, last})
 
 	_, err = cluster.NewSubscriber(t).ObtainCertificate(t.Context(), names[0])
-	checkRefusal(t, err, acme.CAA, "accounturi")
+	checkRejection(t, err, acme.CAA, "accounturi")
 }
 
 // alpnSolver answers tls-alpn-01 with one TLS version and one extension OID.
@@ -124,8 +124,8 @@ func TestTLSALPNNeedsTLS12AndTheCurrentOID(t *testing.T) {
 		_, err := subscriber.ObtainCertificate(t.Context(), name)
 		return err
 	}
-	checkRefusal(t, obtain("a.test", tls.VersionTLS11, current), acme.TLS, "protocol version")
-	checkRefusal(t, obtain("b.test", tls.VersionTLS12, obsolete), acme.Unauthorized, "acmeIdentifier")
+	checkRejection(t, obtain("a.test", tls.VersionTLS11, current), acme.TLS, "protocol version")
+	checkRejection(t, obtain("b.test", tls.VersionTLS12, obsolete), acme.Unauthorized, "acmeIdentifier")
 	testutil.RequireNoError(t, obtain("c.test", tls.VersionTLS12, current))
 }
 
@@ -142,7 +142,7 @@ func finalizeWithKey(ctx context.Context, subscriber *testcluster.Subscriber, ke
 }
 
 // In 2017 Let's Encrypt certified a key from Debian's defective random number generator.
-func TestWeakBlockedAndCompromisedKeysAreRefused(t *testing.T) {
+func TestWeakBlockedAndCompromisedKeysAreRejected(t *testing.T) {
 	t.Parallel()
 	blockedKey := generateKey(t)
 	publicKeyInfo, err := x509.MarshalPKIXPublicKey(blockedKey.Public())
@@ -159,10 +159,10 @@ func TestWeakBlockedAndCompromisedKeysAreRefused(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	for range cluster.FrontendAddresses { // Each new subscriber connects to the next frontend.
 		subscriber = cluster.NewSubscriber(t)
-		checkRefusal(t, finalizeWithKey(t.Context(), subscriber, revoked.Key), acme.BadCSR, "compromise")
+		checkRejection(t, finalizeWithKey(t.Context(), subscriber, revoked.Key), acme.BadCSR, "compromise")
 	}
-	checkRefusal(t, finalizeWithKey(t.Context(), subscriber, weakKey), acme.BadCSR, "1024 bits")
-	checkRefusal(t, finalizeWithKey(t.Context(), subscriber, blockedKey), acme.BadCSR, "blocked")
+	checkRejection(t, finalizeWithKey(t.Context(), subscriber, weakKey), acme.BadCSR, "1024 bits")
+	checkRejection(t, finalizeWithKey(t.Context(), subscriber, blockedKey), acme.BadCSR, "blocked")
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{revoked, obtainCertificate(t, subscriber, "key.test")})
 }
 
@@ -246,12 +246,12 @@ func TestPerspectivesMustCorroborate(t *testing.T) {
 		t.Errorf("the evidence does not record the quorum: %s", evidence)
 	}
 	_, err = obtain(t.Context(), "two-refuse.test", 2)
-	checkRefusal(t, err, acme.Unauthorized, "remote network perspective")
+	checkRejection(t, err, acme.Unauthorized, "remote network perspective")
 	for _, server := range servers[:2] {
 		testutil.RequireNoError(t, server.AddRecord("caa.test", "CAA", `0 issue ";"`))
 	}
 	_, err = obtain(t.Context(), "caa.test", 0)
-	checkRefusal(t, err, acme.CAA, "remote network perspective")
+	checkRejection(t, err, acme.CAA, "remote network perspective")
 
 	cluster.SignalNodes(syscall.SIGSTOP, "perspective-1")
 	second, err := obtain(t.Context(), "one-paused.test", 0)

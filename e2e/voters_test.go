@@ -73,7 +73,7 @@ func TestGroupsGrowAndShrinkUnderLoad(t *testing.T) {
 	auditor{t, cluster.GetNode("frontend-1").ConfigFile}.waitForText([]string{"--event", "configuration-reloaded"}, `"changed_keys":["sequencer.voters"`)
 }
 
-func TestReplicaRefusesAFileWithoutOneOfItsVoters(t *testing.T) {
+func TestReplicaRejectsAFileWithoutOneOfItsVoters(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1", "--replicas", "5")
 	// The first replica alone reloads the first edit, so the group still needs the replicas that the second one removes.

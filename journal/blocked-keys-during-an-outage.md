@@ -21,4 +21,4 @@ The wait applies only while the list is 20 to 24 s old, so a long outage still g
 Beyond that, no design keeps both promises unless a block waits for the shards: a frontend and a shard that are cut off together [receive the same messages](fixes/revocation/blocked-account-key.md) as in an outage of the sequencer.
 So orders continue for 75 s without mirrors, but only for about 20 s without the sequencer.
 
-**Tests.** `TestOutdatedBlockedKeysAllowOnlyFinalizedOrders` has its original 20 s again. `TestOrderWaitsForTheConfirmationOfBlockedKeysAfterAnOutage`, `TestKeyThatIsBlockedWhileItsRequestWaitsIsRefused`.
+**Tests.** `TestOutdatedBlockedKeysAllowOnlyFinalizedOrders` has its original 20 s again. `TestOrderWaitsForTheConfirmationOfBlockedKeysAfterAnOutage`, `TestKeyThatIsBlockedWhileItsRequestWaitsIsRejected`.

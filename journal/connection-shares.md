@@ -77,5 +77,5 @@ Readers and mirrors need the same gate, pools and semaphore, and no role may imp
 Behind a load balancer all clients were one address. `listen.trusted_proxies` enables the PROXY protocol (`TestClientsBehindHAProxyKeepTheirAddresses`).
 
 ## Tests
-`TestLargestHolderLosesBusyConnectionsAndGetsNoMore`, `TestLargestHolderOfMemoryIsEvictedUnlessProtected`, `TestBlockedStreamsShareOneMemoryLimit`,
+`TestLargestConsumerLosesBusyConnectionsAndGetsNoMore`, `TestLargestConsumerOfMemoryIsEvictedUnlessProtected`, `TestBlockedStreamsShareOneMemoryLimit`,
 `TestIncompleteBodiesShareOneMemoryLimit`, `TestPartialBundlesOfOneClientDoNotDelayAnotherClient`.

@@ -86,4 +86,4 @@ The first three are from runs on the unreleased branch.
 
 ## Tests
 `internal/sequencer/deadline_test.go`, `internal/shard/time_test.go`, `internal/sim/simulation/time_test.go`,
-`TestFinalizingARefusedOrderGivesAFinalAnswer`, `TestSerialIsLocatedForTheRetentionOfItsEvidence`, and the mutations of `listTimeMutations`.
+`TestFinalizingARejectedOrderGivesAFinalResponse`, `TestSerialIsLocatedForTheRetentionOfItsEvidence`, and the mutations of `listTimeMutations`.

@@ -68,7 +68,7 @@ Each was judged by compiling deliberate bugs into the product.
 | Change | Detected | Not detected | Action |
 |---|---|---|---|
 | A directed test for the admission limit | No limit; no limit on entries | A doubled limit; a limit that ignores proposed runs, which the sequencer's own tests missed too | `TestBacklogIsBoundedExactlyUnderConcurrentRuns` |
-| The pruning test without its random scrub | A damaged segment stops pruning | A failed scrub stops pruning, which the old test met only in its failing runs | `TestFailedScrubDoesNotHoldUpPruning` |
+| The pruning test without its random scrub | A damaged segment stops pruning | A failed scrub stops pruning, which the old test met only in its failing runs | `TestFailedScrubDoesNotDelayPruning` |
 | Scripts without faults need not follow the seed | An ignored seed | A scenario that loses its faults, which the old test detected | The two exempt scenarios are named |
 | `TestErrors` expects `ErrUnavailable` from a silent resolver | Either error in place of the other, together with `TestSilentResolverDiffersFromSilentDomain` | | None |
 

@@ -29,5 +29,5 @@ of lost ones that readers still hold.
 ## Found on rereading
 A reader that was unreachable during the check, and was alone in holding a lost revocation, skipped the sequencer's new
 events at those positions without notice. It now fetches its last event again and stops if that differs
-(`TestReaderRefusesReusedEventPositions`). A hash chain over all events would detect more, but expired revocations are
+(`TestReaderRejectsReusedEventPositions`). A hash chain over all events would detect more, but expired revocations are
 deleted, which breaks the chain for a new reader.

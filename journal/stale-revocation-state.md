@@ -5,8 +5,8 @@ Independent tests of revocation, of the clients and of recorded histories (model
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A reader 60 ms away published 0 of 180 revocations. | It fetched 16 CRLs in turn, and the leader served only the newest set. | Parallel fetches; the leader keeps a set while it is being fetched. | `TestSupersededCRLsCanStillBeCopied` |
-| A blocked key took over its account at a restarted frontend. | An empty list counted as "not blocked". | 503 until the list is loaded. Key changes, deactivations and revocations read it linearizably. | `TestFrontendWithoutBlockedKeysRefusesSignedRequests`, `TestDeactivationReadsBlockedKeysLinearizably`, `TestRevocationByAnAccountReadsBlockedKeysLinearizably` |
-| A reader that was cut off hid revocations and blocked keys. | A stale answer was a success, so the frontend stayed with it. | Readers and frontends bound the age of their copies. | `TestStaleReaderServesOnlyRevocationsAndSignedData`, `TestFrontendWithStaleBlockedKeysRefusesChanges` |
+| A blocked key took over its account at a restarted frontend. | An empty list counted as "not blocked". | 503 until the list is loaded. Key changes, deactivations and revocations read it linearizably. | `TestFrontendWithoutBlockedKeysRejectsSignedRequests`, `TestDeactivationReadsBlockedKeysLinearizably`, `TestRevocationByAnAccountReadsBlockedKeysLinearizably` |
+| A reader that was cut off hid revocations and blocked keys. | A stale answer was a success, so the frontend stayed with it. | Readers and frontends bound the age of their copies. | `TestStaleReaderServesOnlyRevocationsAndSignedData`, `TestFrontendWithStaleBlockedKeysRejectsChanges` |
 | A restarted reader was ready without CRLs. | They were only in memory. | The file `crls`. A reader without any is not ready. | `TestRestartedReaderHasCRLsWhenItIsReady`, `TestReaderWithoutCRLsIsNotReady` |
 | With that fix, a restarted reader briefly served its outdated CRLs (found by reading). | It loaded the file whatever the leader announced. | It loads only the announced set, or any if there is none. | `TestRestartedReaderDoesNotServeItsOutdatedCRLs` |
 | A deposed leader said "not in the log". | It read its own state. | A linearizable read comes first. | `TestLeaderWithoutQuorumRejectsNoRevocation` |

@@ -87,7 +87,7 @@ No work is possible while no shard or no frontend responds, so such an outage st
 ## A failover at the end of a hold
 
 Each of three runs of `scripts/faults/storm.txt` had two refusals, and the first was a challenge's 503 after 5.6 s. A slow check is held for 4.5 s, and the write that then confirms its start had one second, less than a failover.
-That start had been stored after 0.5 s already, so the request now responds with that state (`TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheHold`). Only the request that began the check does, because for a later one that state could be outdated.
+That start had been stored after 0.5 s already, so the request now responds with that state (`TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheLongPoll`). Only the request that began the check does, because for a later one that state could be outdated.
 
 ## The held polls on a quiet machine
 

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxRefusalTime is how long a client waits for a server that answers nothing but 429.
-	maxRefusalTime = 2 * time.Minute
+	// maxRejectionTime is how long a client waits for a server that answers nothing but 429.
+	maxRejectionTime = 2 * time.Minute
 	// maxRetryAfter keeps one response from silencing a monitor for good.
 	maxRetryAfter = time.Hour
 	// Without a later Retry-After, the delay is the time since the first refusal, within these bounds.
@@ -62,11 +62,11 @@ type backoff struct {
 	// turn has one slot. Delayed requests take it, so that they reach the server one at a time.
 	turn chan struct{}
 
-	mutex        sync.Mutex
-	delayedCount int       // requests that hold turn or wait for it
-	resumeTime   time.Time // no request is sent before it
-	refusalStart time.Time // of the current series of 429 responses; zero after any other response
-	refusal      error     // the last of that series
+	mutex          sync.Mutex
+	delayedCount   int       // requests that hold turn or wait for it
+	resumeTime     time.Time // no request is sent before it
+	rejectionStart time.Time // of the current series of 429 responses; zero after any other response
+	refusal        error     // the last of that series
 }
 
 func newBackoff() *backoff { return &backoff{turn: make(chan struct{}, 1)} }
@@ -106,34 +106,34 @@ func (b *backoff) addDelayedCount(delta int) {
 }
 
 // recordResult reports whether the attempt that returned err is to be repeated.
-func (b *backoff) recordResult(err error) (isRefused bool) {
+func (b *backoff) recordResult(err error) (isRejected bool) {
 	retry, hasDelay := errors.AsType[*retryError](err)
-	isRefused = hasDelay && retry.status == http.StatusTooManyRequests
+	isRejected = hasDelay && retry.status == http.StatusTooManyRequests
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, delay := time.Now(), time.Duration(0)
 	switch {
-	case isRefused:
-		b.refusalStart, b.refusal = cmp.Or(b.refusalStart, now), err
-		delay = max(min(retry.delay, maxRetryAfter), min(now.Sub(b.refusalStart), maxRetryDelay), minRetryDelay)
+	case isRejected:
+		b.rejectionStart, b.refusal = cmp.Or(b.rejectionStart, now), err
+		delay = max(min(retry.delay, maxRetryAfter), min(now.Sub(b.rejectionStart), maxRetryDelay), minRetryDelay)
 	case hasDelay:
 		delay = min(retry.delay, maxRetryDelay)
 		fallthrough
 	default:
-		b.refusalStart = time.Time{}
+		b.rejectionStart = time.Time{}
 	}
 	if resumeTime := now.Add(delay); delay > 0 && resumeTime.After(b.resumeTime) {
 		b.resumeTime = resumeTime
 	}
-	return isRefused
+	return isRejected
 }
 
-// waitForResume returns when a request may be sent, or fails at once if that is beyond maxRefusalTime.
+// waitForResume returns when a request may be sent, or fails at once if that is beyond maxRejectionTime.
 func (b *backoff) waitForResume(ctx context.Context) error {
 	for {
 		b.mutex.Lock()
 		delay, refusal := time.Until(b.resumeTime), b.refusal
-		hasExpired := delay > maxRefusalTime || !b.refusalStart.IsZero() && b.resumeTime.Sub(b.refusalStart) > maxRefusalTime
+		hasExpired := delay > maxRejectionTime || !b.rejectionStart.IsZero() && b.resumeTime.Sub(b.rejectionStart) > maxRejectionTime
 		b.mutex.Unlock()
 		switch {
 		case delay <= 0:

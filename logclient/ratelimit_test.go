@@ -61,13 +61,13 @@ func TestNoRequestPrecedesRetryAfter(t *testing.T) {
 	}
 }
 
-func TestEndlessRefusalsFailAndRecover(t *testing.T) {
+func TestEndlessRejectionsFailAndRecover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := &scriptedServer{statuses: []int{http.StatusTooManyRequests}}
 		client, start := server.newClient(t), time.Now()
 		_, err := client.fetch(t.Context(), "/a", 1, nil)
-		if elapsed := time.Since(start); !errors.Is(err, ErrRateLimited) || elapsed > maxRefusalTime || elapsed < maxRefusalTime-maxRetryDelay {
-			t.Fatalf("error is %v after %v, expected ErrRateLimited after %v", err, elapsed, maxRefusalTime)
+		if elapsed := time.Since(start); !errors.Is(err, ErrRateLimited) || elapsed > maxRejectionTime || elapsed < maxRejectionTime-maxRetryDelay {
+			t.Fatalf("error is %v after %v, expected ErrRateLimited after %v", err, elapsed, maxRejectionTime)
 		}
 		time.Sleep(maxRetryDelay)
 		server.statuses = append(slices.Repeat([]int{0}, len(server.requestTimes)), http.StatusOK, http.StatusTooManyRequests, http.StatusOK)

@@ -298,9 +298,9 @@ func TestRefreshUsesTilesIfConsistencyProofsAreRateLimited(t *testing.T) {
 	addLandmarks(f.log, "example", 10)
 	previous := f.publishAndUpdate(t, nil, testlog.View{})
 	addLandmarks(f.log, "example", 10)
-	var refusalCount atomic.Int32
+	var rejectionCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.Contains(request.URL.Path, "/consistency-proof/") && refusalCount.Add(1) <= 3 {
+		if strings.Contains(request.URL.Path, "/consistency-proof/") && rejectionCount.Add(1) <= 3 {
 			writer.WriteHeader(http.StatusTooManyRequests)
 		} else {
 			f.server.ServeHTTP(writer, request)
@@ -308,7 +308,7 @@ func TestRefreshUsesTilesIfConsistencyProofsAreRateLimited(t *testing.T) {
 	}))
 	defer proxy.Close()
 	f.client = testutil.Must(logclient.New(proxy.URL+"/1", nil))
-	if size := f.publishAndUpdate(t, previous, testlog.View{}).Logs[0].Size; size != 20 || refusalCount.Load() != 1 {
-		t.Errorf("size is %d after %d requests for a proof, expected 20 after 1", size, refusalCount.Load())
+	if size := f.publishAndUpdate(t, previous, testlog.View{}).Logs[0].Size; size != 20 || rejectionCount.Load() != 1 {
+		t.Errorf("size is %d after %d requests for a proof, expected 20 after 1", size, rejectionCount.Load())
 	}
 }

@@ -46,7 +46,7 @@ func TestOnlyATricklingResponseTimesOut(t *testing.T) {
 
 func TestRequestAfterATimeoutUsesANewConnection(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	server := testutil.StartServerWithSilentConnection(t, cancel)
+	server := testutil.StartServerWithUnresponsiveConnection(t, cancel)
 	httpClient, roots := NewHTTPClient(1), x509.NewCertPool()
 	roots.AddCert(server.Certificate())
 	// CloseIdleConnections makes the transport select its protocols, which a TLS configuration would affect.

@@ -120,7 +120,7 @@ func TestTreeReadsFullTilesInPlaceOfDeletedPartialOnes(t *testing.T) {
 	}
 }
 
-func TestClientRefusesRedirectsAndOversizedResponses(t *testing.T) {
+func TestClientRejectsRedirectsAndOversizedResponses(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/redirect/checkpoint" {
 			http.Redirect(w, r, "/large/checkpoint", http.StatusFound)

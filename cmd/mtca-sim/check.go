@@ -39,9 +39,9 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	verdicts := summary.Evaluate(c.Complete)
 	report := struct {
 		*check.Summary
-		Verdicts []check.Verdict `json:"verdicts"`
+		Results []check.Result `json:"verdicts"`
 	}{summary, verdicts}
-	return errors.Join(check.WriteVerdicts(os.Stdout, verdicts), (&reportFlags{JSON: c.JSON}).writeJSON(report), check.JoinFailures(verdicts))
+	return errors.Join(check.WriteResults(os.Stdout, verdicts), (&reportFlags{JSON: c.JSON}).writeJSON(report), check.JoinFailures(verdicts))
 }
 
 func (c *checkCommand) computeSummary(ctx context.Context) (*check.Summary, error) {

@@ -8,10 +8,10 @@ import (
 	"os"
 	"slices"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/mtc"
 )

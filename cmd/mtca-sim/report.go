@@ -28,8 +28,8 @@ func (f *reportFlags) writeJSON(report any) error {
 // writeReport returns an error if the report shows a wrong answer or no certificate.
 func (f *reportFlags) writeReport(report *load.Report) error {
 	err := errors.Join(report.WriteText(os.Stdout), f.writeJSON(report))
-	if report.WrongAnswers > 0 {
-		return errors.Join(err, fmt.Errorf("the server gave %d wrong answers", report.WrongAnswers))
+	if report.WrongResponses > 0 {
+		return errors.Join(err, fmt.Errorf("the server gave %d wrong answers", report.WrongResponses))
 	}
 	if report.Orders.Outcomes[load.OutcomeIssued] == 0 {
 		return errors.Join(err, errors.New("no certificate was issued"))

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -11,12 +11,12 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/certrequest"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/inspect"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 type discardPendingCommand struct {
@@ -86,7 +86,7 @@ func (c *overrideFloorCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
 		return usageError{errors.New("override-floor can lose acknowledged writes; confirm it with --accept-data-loss")}
 	}
-	if _, err := callOperation(ctx, c.nodeFlags, mirror.OverrideLogFloors, &mirror.OverrideRequest{Origins: c.Origin}); err != nil {
+	if _, err := callOperation(ctx, c.nodeFlags, mirror.OverrideMinimumSizes, &mirror.OverrideRequest{Origins: c.Origin}); err != nil {
 		return err
 	}
 	fmt.Println("The node no longer waits for its peers.")

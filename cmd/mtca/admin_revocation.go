@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/mtc"
 )
 

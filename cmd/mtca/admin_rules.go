@@ -12,9 +12,9 @@ import (
 	"text/tabwriter"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/frontend/quota"
-	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // formatRoutineHelp returns the help of a command that runs on any frontend.

@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestInitRefusesAPublicCAWhoseListBlocksNoKey(t *testing.T) {
+func TestInitRejectsAPublicCAWhoseListBlocksNoKey(t *testing.T) {
 	text := strings.NewReplacer(`allowed_suffixes = ["example.com"]`, `blocked_keys_file = "keys.txt"`,
 		"[acme]", "[acme]\nterms_of_service = 'https://example.com/terms'").Replace(string(testutil.Must(os.ReadFile("../../deploy/cluster.toml"))))
 	for index, registry := range []string{"RIPE", "RIPE", "ARIN", "ARIN", "APNIC"} {
@@ -29,7 +29,7 @@ func TestInitRefusesAPublicCAWhoseListBlocksNoKey(t *testing.T) {
 }
 
 // An edit of the record would pass every check of a change, and a moved node would keep its generation.
-func TestUpdateRefusesItsOwnRecordAsTheClusterFile(t *testing.T) {
+func TestUpdateRejectsItsOwnRecordAsTheClusterFile(t *testing.T) {
 	directory := t.TempDir()
 	testutil.RequireNoError(t, (&initCommand{Cluster: "../../deploy/cluster.toml", Out: directory}).Run())
 	record := filepath.Join(directory, provision.RecordFile)

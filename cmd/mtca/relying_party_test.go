@@ -162,7 +162,7 @@ func TestInspectEachKindOfInput(t *testing.T) {
 	checkCommand(t, "inspect --trust trust.json checkpoint", 0, ", invalid")
 }
 
-func TestBuildLandmarkRefusesTheLandmarksOfAnotherLog(t *testing.T) {
+func TestBuildLandmarkRejectsTheLandmarksOfAnotherLog(t *testing.T) {
 	t.Chdir(t.TempDir())
 	ca := testlog.NewCA(t, mtc.SchemeEd25519Padded)
 	server, logs := ca.NewServer(), []*testlog.Log{ca.NewLog(1), ca.NewLog(2)}

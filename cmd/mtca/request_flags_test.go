@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestRequestRefusesEmptyTrustFlags(t *testing.T) {
+func TestRequestRejectsEmptyTrustFlags(t *testing.T) {
 	for _, flagName := range []string{"--trust", "--tls-root"} {
 		var command requestCommand
 		testutil.Must(kong.Must(&command).Parse([]string{"--directory", "https://ca.test/directory", flagName, "", "a.test"}))

@@ -16,7 +16,7 @@ import (
 
 func TestRequestAfterATimeoutUsesANewConnection(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	server, rootPath := testutil.StartServerWithSilentConnection(t, cancel), filepath.Join(t.TempDir(), "root.der")
+	server, rootPath := testutil.StartServerWithUnresponsiveConnection(t, cancel), filepath.Join(t.TempDir(), "root.der")
 	testutil.RequireNoError(t, os.WriteFile(rootPath, server.Certificate().Raw, 0o600))
 	var command requestCommand
 	testutil.Must(kong.Must(&command).Parse([]string{"--directory", server.URL, "--tls-root", rootPath, "--webroot", t.TempDir(), "a.test"}))

@@ -11,9 +11,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 type revokeCertificateCommand struct {

@@ -12,9 +12,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 // statusProgressInterval separates two reports of what --wait waits for.

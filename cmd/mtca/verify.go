@@ -101,7 +101,7 @@ func (c *verifyCommand) Run() error {
 			if certificateCount++; !verdict.Valid {
 				invalidCount++
 			}
-			if err := c.printVerdict(verdict); err != nil {
+			if err := c.printResult(verdict); err != nil {
 				return err
 			}
 		}
@@ -196,7 +196,7 @@ func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string, optio
 	return verdicts
 }
 
-func (c *verifyCommand) printVerdict(v verdict) (err error) {
+func (c *verifyCommand) printResult(v verdict) (err error) {
 	switch {
 	case c.JSON:
 		return printJSONLine(v)

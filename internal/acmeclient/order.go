@@ -105,7 +105,7 @@ func (c *Client) ReadAuthorization(ctx context.Context, account *Account, author
 // CompleteAuthorization answers a challenge if authorization is pending, and waits for the result.
 func (c *Client) CompleteAuthorization(ctx context.Context, account *Account, authorization *Authorization, solver Solver) error {
 	name := authorization.Identifier.Value
-	cleanUp, err := c.AnswerChallenge(ctx, account, authorization, solver)
+	cleanUp, err := c.RespondToChallenge(ctx, account, authorization, solver)
 	defer cleanUp()
 	if err == nil {
 		err = c.WaitForAuthorization(ctx, account, authorization)
@@ -116,9 +116,9 @@ func (c *Client) CompleteAuthorization(ctx context.Context, account *Account, au
 	return nil
 }
 
-// AnswerChallenge provisions and submits solver's challenge if authorization is pending. The caller calls cleanUp
+// RespondToChallenge provisions and submits solver's challenge if authorization is pending. The caller calls cleanUp
 // when the validation has ended, and also after an error.
-func (c *Client) AnswerChallenge(ctx context.Context, account *Account, authorization *Authorization, solver Solver) (cleanUp func(), err error) {
+func (c *Client) RespondToChallenge(ctx context.Context, account *Account, authorization *Authorization, solver Solver) (cleanUp func(), err error) {
 	if authorization.Status != acme.StatusPending {
 		return func() {}, nil
 	}

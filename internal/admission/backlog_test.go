@@ -11,16 +11,16 @@ import (
 // simulateBacklog offers orders at 80% of the capacity. After 5 s the CPUs need stallTime for other work, as when a
 // sequencer resumes. A refused client observes Retry-After. It returns the fraction of the next 10 s of arrivals
 // that were admitted within 6 s, which leaves 4 s for the order itself.
-func simulateBacklog(stallTime time.Duration, drawClient func(*rand.Rand) Client) float64 {
+func simulateBacklog(stallTime time.Duration, sampleClient func(*rand.Rand) Client) float64 {
 	const cost, arrivalInterval = 2 * orderCost, 1250 * time.Microsecond
-	s := &simulation{gate: NewGate(testCPUCount), start: time.Unix(1e9, 0)}
+	s := &simulation{gate: NewController(testCPUCount), start: time.Unix(1e9, 0)}
 	s.now = s.start
 	stallStart, random := s.start.Add(5*time.Second), rand.New(rand.NewPCG(1, 1))
 	retries := map[time.Time][]func(){}
 	var orderCount, measuredCount, onTimeCount int
 	startOrder := func() {
 		orderCount++
-		work := Work{Client: drawClient(random), Cost: cost, IsOrder: true, Path: "/new-order", Payload: binary.AppendVarint(nil, int64(orderCount))}
+		work := Work{Client: sampleClient(random), Cost: cost, IsOrder: true, Path: "/new-order", Payload: binary.AppendVarint(nil, int64(orderCount))}
 		arrivalTime := s.now
 		isMeasured := !arrivalTime.Before(stallStart) && arrivalTime.Sub(stallStart) < 10*time.Second
 		if isMeasured {
@@ -63,25 +63,25 @@ func simulateBacklog(stallTime time.Duration, drawClient func(*rand.Rand) Client
 }
 
 func TestBacklogMakesFewArrivalsLate(t *testing.T) {
-	drawAccount := func(random *rand.Rand) uint64 { return 1 + rand.NewZipf(random, 1.01, 1, 999).Uint64() }
-	for name, drawClient := range map[string]func(*rand.Rand) Client{
-		"one network": func(random *rand.Rand) Client { return Client{1, drawAccount(random)} },
+	sampleAccount := func(random *rand.Rand) uint64 { return 1 + rand.NewZipf(random, 1.01, 1, 999).Uint64() }
+	for name, sampleClient := range map[string]func(*rand.Rand) Client{
+		"one network": func(random *rand.Rand) Client { return Client{1, sampleAccount(random)} },
 		"subscribers behind one address": func(random *rand.Rand) Client {
 			if random.IntN(100) < 40 {
 				return Client{1, SelectAnonymousAccount(strconv.Itoa(random.Int()))}
 			}
-			return Client{1, 1<<32 + drawAccount(random)}
+			return Client{1, 1<<32 + sampleAccount(random)}
 		},
 		"many networks": func(random *rand.Rand) Client { return Client{random.Uint64(), 1} },
 		"providers and subscribers": func(random *rand.Rand) Client {
 			if random.IntN(100) < 45 {
-				return Client{random.Uint64N(32), drawAccount(random)}
+				return Client{random.Uint64N(32), sampleAccount(random)}
 			}
 			return Client{random.Uint64(), 1}
 		},
 	} {
 		const expected = 0.985
-		if fraction := simulateBacklog(4*time.Second, drawClient); fraction < expected {
+		if fraction := simulateBacklog(4*time.Second, sampleClient); fraction < expected {
 			t.Errorf("with %s, %.3f of the orders were admitted in time, expected %.2f", name, fraction, expected)
 		}
 	}
@@ -92,8 +92,8 @@ func TestBurstIsAbsorbedWithoutARefusalUnlessTheOverloadLasts(t *testing.T) {
 	orders.completesOrders = true
 	result := simulate(orders)
 	result.backlog += 3 * time.Second * testCPUCount
-	if result.runFor(20 * time.Second); orders.refusedCount > 0 {
-		t.Errorf("%d orders were refused after 3 s of other work, expected none", orders.refusedCount)
+	if result.runFor(20 * time.Second); orders.rejectedCount > 0 {
+		t.Errorf("%d orders were refused after 3 s of other work, expected none", orders.rejectedCount)
 	}
 	orders.costFactor = 3
 	result.runFor(30 * time.Second)
@@ -110,8 +110,8 @@ func TestLargestAccountDoesNotBearTheWholeWaitOfABurst(t *testing.T) {
 	largest.costFactor, others.costFactor = 1.6, 1.6
 	result.runFor(8 * time.Second)
 	largest.costFactor, others.costFactor = 1, 1
-	if result.runFor(20 * time.Second); largest.refusedCount+others.refusedCount > 0 {
-		t.Errorf("%d orders of the largest account and %d others were refused, expected none", largest.refusedCount, others.refusedCount)
+	if result.runFor(20 * time.Second); largest.rejectedCount+others.rejectedCount > 0 {
+		t.Errorf("%d orders of the largest account and %d others were refused, expected none", largest.rejectedCount, others.rejectedCount)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	growthFactor, congestionFactor = 1.05, 0.85
 )
 
-// budget is the cost that a Gate admits per tick.
+// budget is the cost that a Controller admits per tick.
 type budget struct {
 	size, maxSize time.Duration
 	// balance is what is left in this tick. A negative balance is taken from later ticks.

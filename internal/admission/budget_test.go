@@ -6,7 +6,7 @@ import (
 )
 
 // exhaustBudgets runs punctual ticks in which the demand uses both budgets completely.
-func exhaustBudgets(gate *Gate, duration time.Duration) {
+func exhaustBudgets(gate *Controller, duration time.Duration) {
 	for range duration / tickInterval {
 		gate.cpu.balance, gate.backend.balance = 0, 0
 		gate.cpu.renew(0, targetDelay)
@@ -14,8 +14,8 @@ func exhaustBudgets(gate *Gate, duration time.Duration) {
 	}
 }
 
-func TestDemandRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
-	gate := NewGate(32)
+func TestLoadRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
+	gate := NewController(32)
 	gate.cpu.size, gate.backend.size = minBudget, minBudget
 	exhaustBudgets(gate, time.Second)
 	if expected := 1000 * orderCost; min(gate.cpu.size, gate.backend.size) < expected {
@@ -24,7 +24,7 @@ func TestDemandRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
 }
 
 func TestPunctualTicksRaiseTheBudgetDespiteAPause(t *testing.T) {
-	gate := NewGate(32)
+	gate := NewController(32)
 	gate.cpu.renew(300*time.Millisecond, targetDelay)
 	exhaustBudgets(gate, 20*tickInterval)
 	if gate.cpu.size < 2*initialBudget {

@@ -35,7 +35,7 @@ func (c *rateCeiling) spend(cost time.Duration) {
 }
 
 // ReportCertification returns the cost of a certified order to the ceiling. It shows that nothing stalls, so an idle CPU is spare capacity.
-func (g *Gate) ReportCertification(cost time.Duration) {
+func (g *Controller) ReportCertification(cost time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.ceiling.isActive() {

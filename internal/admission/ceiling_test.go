@@ -10,11 +10,11 @@ import (
 func TestSeparateBurstsDoNotLimitLaterRequests(t *testing.T) {
 	for burstCount := range 2 * sustainedSampleCount {
 		synctest.Test(t, func(t *testing.T) {
-			gate := NewGate(testCPUCount)
+			gate := NewController(testCPUCount)
 			var runner sync.WaitGroup
 			runner.Go(func() { gate.Run(t.Context(), func() {}) })
 			t.Cleanup(runner.Wait)
-			submitOrder := func() Verdict {
+			submitOrder := func() Result {
 				return gate.Submit(&Work{Kind: Request, Cost: orderCost, IsOrder: true}, ignoringWaiter{}, time.Now())
 			}
 			for range burstCount {
@@ -34,15 +34,15 @@ func TestSeparateBurstsDoNotLimitLaterRequests(t *testing.T) {
 	}
 }
 
-func TestRefusalsEndSoonAfterASustainedLackOfCPU(t *testing.T) {
+func TestRejectionsEndSoonAfterASustainedCPUShortage(t *testing.T) {
 	orders := newOrderSource(ordersPerSecond/2, 1, 1, 1000)
 	orders.completesOrders, orders.costFactor = true, 20
 	result := simulate(orders)
 	result.runFor(time.Minute)
 	orders.costFactor = 1
 	result.runFor(3 * time.Second)
-	orders.refusedCount = 0
-	if result.runFor(10 * time.Second); orders.refusedCount > 0 {
-		t.Errorf("%d orders were refused at half of the capacity, over 3 s after the overload", orders.refusedCount)
+	orders.rejectedCount = 0
+	if result.runFor(10 * time.Second); orders.rejectedCount > 0 {
+		t.Errorf("%d orders were refused at half of the capacity, over 3 s after the overload", orders.rejectedCount)
 	}
 }

@@ -1,5 +1,5 @@
 // Package admission divides a server's resources between its clients, so that one client can use what is
-// free but cannot take it from the others. Gate divides CPU time, Queue and Semaphore divide turns, Pool
+// free but cannot take it from the others. Controller divides CPU time, Queue and Semaphore divide turns, Pool
 // divides what can be taken back, and Slots what cannot. journal/admission-control.md explains the design.
 package admission
 

@@ -67,7 +67,7 @@ func (t *commonShareTable) selectTargetDelay(elapsed time.Duration) time.Duratio
 }
 
 // selectShare returns the client whose turns work uses while it waits.
-func (g *Gate) selectShare(work *Work, now time.Time) Client {
+func (g *Controller) selectShare(work *Work, now time.Time) Client {
 	index := g.priorities.hashNetwork(work.Client)
 	// Priority requests have their own bounds.
 	if work.Kind != Priority && g.commonShare.chargeWork(index, work.Client.Network, work.Cost, now) && g.rewards[index] <= 0 {

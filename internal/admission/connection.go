@@ -21,7 +21,7 @@ const (
 	minPooledRatePerCPU = 256
 )
 
-// Connection is what a Gate knows about a client's connection. The zero value is a new one. The gate's mutex guards the fields.
+// Connection is what a Controller knows about a client's connection. The zero value is a new one. The gate's mutex guards the fields.
 type Connection struct {
 	// prepaidCost is reserved in the CPU budget for the requests until prepaymentEnd.
 	prepaidCost   time.Duration
@@ -36,7 +36,7 @@ type poolTable struct {
 	lastHandshakeTime time.Time
 }
 
-func (g *Gate) recordConnectionUse(work *Work) {
+func (g *Controller) recordConnectionUse(work *Work) {
 	if !work.IsOrder || work.Connection == nil {
 		return
 	}
@@ -50,7 +50,7 @@ func (g *Gate) recordConnectionUse(work *Work) {
 }
 
 // prepareHandshake completes item, a handshake of work that has to wait.
-func (g *Gate) prepareHandshake(item *Item, work *Work, now time.Time) {
+func (g *Controller) prepareHandshake(item *Item, work *Work, now time.Time) {
 	switch {
 	case work.IsInCommonShare():
 	case g.pools.scores[g.priorities.hashNetwork(work.Client)] >= minPoolScore:
@@ -61,13 +61,13 @@ func (g *Gate) prepareHandshake(item *Item, work *Work, now time.Time) {
 }
 
 // isPoolWaiting reports whether the queue of handshakes may contain one of a pool.
-func (g *Gate) isPoolWaiting() bool {
+func (g *Controller) isPoolWaiting() bool {
 	handshakes := g.queues[Handshake]
 	return handshakes.Len() > 0 && !g.pools.lastHandshakeTime.Before(handshakes.getOldest().StartTime)
 }
 
 // spendPrepayment returns the reserved part of the cost of work to the CPU budget, and reports whether work may go ahead.
-func (g *Gate) spendPrepayment(work *Work, now time.Time) bool {
+func (g *Controller) spendPrepayment(work *Work, now time.Time) bool {
 	connection := work.Connection
 	if work.Kind != Request || connection == nil || connection.prepaidCost == 0 || now.After(connection.prepaymentEnd) {
 		return false

@@ -9,9 +9,9 @@ import (
 
 // simulateNewConnections offers 5 times the capacity from one address. Each order has its own connection, and arrives 1 s after the
 // admission of its handshake. A client makes up to attemptCount connections, and each reset takes resetCost. It returns the counts of the last 10 of 30 s.
-func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshakes *source, admittedOrderCount, refusedOrderCount int, result *simulation) {
+func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshakes *source, admittedOrderCount, rejectedOrderCount int, result *simulation) {
 	const handshakeCost, orderDelay = orderCost / 3, time.Second
-	s := &simulation{gate: NewGate(testCPUCount), start: time.Unix(1e9, 0)}
+	s := &simulation{gate: NewController(testCPUCount), start: time.Unix(1e9, 0)}
 	s.now, handshakes = s.start, new(source)
 	dueOrders := map[time.Time][]*Connection{}
 	type attempt struct {
@@ -26,7 +26,7 @@ func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshak
 	}
 	for ; s.now.Sub(s.start) < 30*time.Second; s.runFor(time.Millisecond) {
 		if s.now.Sub(s.start) == 20*time.Second {
-			*handshakes, admittedOrderCount, refusedOrderCount, s.usedTime, s.longestBacklog = source{}, 0, 0, 0, 0
+			*handshakes, admittedOrderCount, rejectedOrderCount, s.usedTime, s.longestBacklog = source{}, 0, 0, 0, 0
 		}
 		for range 5 * ordersPerSecond * 3 / 4 / 1000 {
 			attempts = append(attempts, attempt{s.now, attemptCount})
@@ -50,7 +50,7 @@ func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshak
 			work := Work{Client: Client{1, 1}, Cost: orderCost, IsOrder: true, Connection: connection}
 			submit(&work, func(admitted bool) {
 				if !admitted {
-					refusedOrderCount++
+					rejectedOrderCount++
 					return
 				}
 				admittedOrderCount++
@@ -59,13 +59,13 @@ func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshak
 		}
 		delete(dueOrders, s.now)
 	}
-	return handshakes, admittedOrderCount, refusedOrderCount, s
+	return handshakes, admittedOrderCount, rejectedOrderCount, s
 }
 
 func TestOverloadWithNewConnectionsWastesNoHandshake(t *testing.T) {
-	handshakes, admittedCount, refusedCount, result := simulateNewConnections(1, 0)
-	if capacity := 10 * ordersPerSecond * 3 / 4; refusedCount > 0 || admittedCount < capacity*85/100 {
-		t.Errorf("%d orders were admitted and %d refused after their handshake, expected 85%% of %d and none", admittedCount, refusedCount, capacity)
+	handshakes, admittedCount, rejectedCount, result := simulateNewConnections(1, 0)
+	if capacity := 10 * ordersPerSecond * 3 / 4; rejectedCount > 0 || admittedCount < capacity*85/100 {
+		t.Errorf("%d orders were admitted and %d refused after their handshake, expected 85%% of %d and none", admittedCount, rejectedCount, capacity)
 	}
 	if handshakes.longestWait > 6*time.Second || result.longestBacklog > time.Second {
 		t.Errorf("a handshake waited for %v and the CPU's backlog reached %v, expected at most 6 s and 1 s", handshakes.longestWait, result.longestBacklog)
@@ -90,7 +90,7 @@ func TestKnownIssueResetsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
 }
 
 func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {
-	gate, now := NewGate(1), time.Unix(1e9, 0)
+	gate, now := NewController(1), time.Unix(1e9, 0)
 	gate.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
 	pool, reused := Client{Network: 1}, new(Connection)
 	gate.ReportCompletion(pool, time.Second)

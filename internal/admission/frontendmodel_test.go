@@ -12,8 +12,8 @@ import (
 // The model's CPU times follow profiles of a cluster on 2 cores (journal/sustained-overload.md). An order takes orderCost.
 const (
 	modelRequestCount      = 5                     // newOrder, authorization, challenge, finalize and download
-	modelRefusalCost       = 43 * time.Microsecond // to read and answer any request
-	modelHandlerCost       = orderCost/modelRequestCount - modelRefusalCost
+	modelRejectionCost     = 43 * time.Microsecond // to read and answer any request
+	modelHandlerCost       = orderCost/modelRequestCount - modelRejectionCost
 	modelHandshakeEstimate = 330 * time.Microsecond
 	modelHandshakeCost     = 600 * time.Microsecond
 	modelStepEstimate      = 150 * time.Microsecond
@@ -37,7 +37,7 @@ func (i interval) getRemainder(elapsed time.Duration) time.Duration {
 
 func (i interval) contains(elapsed time.Duration) bool { return i.getRemainder(elapsed) > 0 }
 
-// frontendModel runs whole orders of pooled HTTP/1.1 clients at one address through a Gate, in virtual time. Unlike
+// frontendModel runs whole orders of pooled HTTP/1.1 clients at one address through a Controller, in virtual time. Unlike
 // simulation it charges refusals and handshakes, and does most of an order's work after its admission.
 type frontendModel struct {
 	// load and floodLoad are multiples of the capacity, from 1,000 accounts and from one.
@@ -52,7 +52,7 @@ type frontendModel struct {
 	// measured selects the arrivals and deliveries that count.
 	measured interval
 
-	gate            *Gate
+	gate            *Controller
 	random          *rand.Rand
 	elapsed         time.Duration
 	timers          map[time.Duration][]func()
@@ -90,7 +90,7 @@ func (m *frontendModel) getDeliveredFraction() float64 {
 func (m *frontendModel) run() {
 	const rampTime = 5 * time.Second
 	m.orderTimeout = cmp.Or(m.orderTimeout, modelOrderTimeout)
-	m.gate, m.random, m.timers = NewGate(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
+	m.gate, m.random, m.timers = NewController(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
 	m.gate.retries.hashKey = func(key requestKey) uint64 { return hashWithoutSeed(key.client.Account, key.payload) }
 	m.gate.priorities.hashStep = func(step Step) uint64 { return hashWithoutSeed(uint64(step.Number), step.Order[:]) }
 	accounts := rand.NewZipf(m.random, 1.01, 1, 999)
@@ -181,7 +181,7 @@ func (m *frontendModel) isMeasured(order *modelOrder) bool {
 
 func (m *frontendModel) openConnection(order *modelOrder) {
 	order.connection, order.requestTime = new(Connection), m.elapsed
-	m.addJob(modelRefusalCost, func() {
+	m.addJob(modelRejectionCost, func() {
 		m.submitWork(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: modelHandshakeEstimate, Connection: order.connection}, func(admitted bool) {
 			switch waitTime := m.elapsed - order.requestTime; {
 			case m.elapsed-order.arrivalTime > m.orderTimeout:
@@ -204,10 +204,10 @@ func (m *frontendModel) sendRequest(order *modelOrder, index int) {
 	if index > 0 {
 		work = &Work{Client: order.client, Kind: Priority, Cost: modelStepEstimate, Step: Step{Order: order.id}}
 	}
-	m.addJob(modelRefusalCost, func() {
+	m.addJob(modelRejectionCost, func() {
 		m.submitWork(work, func(admitted bool) {
 			if !admitted {
-				m.handleRefusal(order, index, work)
+				m.handleRejection(order, index, work)
 				return
 			}
 			if index == 0 {
@@ -234,7 +234,7 @@ func (m *frontendModel) getReplyTime(index int) time.Duration {
 	return replyTime.Truncate(modelRoundInterval) + modelRoundInterval + 5*callTime
 }
 
-func (m *frontendModel) handleRefusal(order *modelOrder, index int, work *Work) {
+func (m *frontendModel) handleRejection(order *modelOrder, index int, work *Work) {
 	waitTime := m.elapsed - order.requestTime
 	m.longestRequest = max(m.longestRequest, waitTime)
 	order.requestTime = m.elapsed + time.Duration(work.SelectRetryAfter(waitTime, m.random.Uint32()))*time.Second

@@ -23,7 +23,7 @@ const (
 	Input
 	// Lookup is a cheap request that needs no shard. Clients do not repeat it, so it must not wait behind retries.
 	Lookup
-	// retry is a Request that was refused before; see Gate.promoteRetry.
+	// retry is a Request that was refused before; see Controller.promoteRetry.
 	retry
 	kindCount
 )
@@ -73,8 +73,8 @@ type Work struct {
 	Payload []byte
 	// IsRepeated is set by Submit if it has recognized a retry.
 	IsRepeated bool
-	share      Client        // see Gate.selectShare
-	isDeferred bool          // see Gate.shouldDeferOrder
+	share      Client        // see Controller.selectShare
+	isDeferred bool          // see Controller.shouldDeferOrder
 	attempt    *firstAttempt // in the gate's retryTable, or nil
 	// Connection is that of a Handshake or a Request, or nil.
 	Connection *Connection
@@ -82,20 +82,20 @@ type Work struct {
 	Step Step
 }
 
-// Verdict is the result of Gate.Submit.
-type Verdict uint8
+// Result is the result of Controller.Submit.
+type Result uint8
 
 // The verdicts. Only after Queued is the waiter resumed.
 const (
-	Admitted Verdict = iota
-	Refused
+	Admitted Result = iota
+	Rejected
 	Queued
 )
 
-// Gate limits the work that a server starts to what it can finish, and divides it between the waiting
+// Controller limits the work that a server starts to what it can finish, and divides it between the waiting
 // clients by cost. It performs no I/O and reads no clock; Run and Wait connect it to goroutines. It is safe
 // for concurrent use.
-type Gate struct {
+type Controller struct {
 	cpuCount, queueLength int64
 	wake                  chan struct{} // signals that Tick is due in tickInterval
 
@@ -120,22 +120,22 @@ type Gate struct {
 	retries     retryTable
 	majority    majorityVote
 	commonShare commonShareTable
-	// refusedCount is the number of refused requests at the last tick, the latest of them at lastRefusalTime. earlierRefusedCount
+	// rejectedCount is the number of refused requests at the last tick, the latest of them at lastRejectionTime. earlierRejectedCount
 	// of them preceded the last overloadTime without any.
-	refusedCount, earlierRefusedCount uint64
-	lastRefusalTime                   time.Time
-	pools                             poolTable
-	handshakeCapacity                 int64
-	isStopped                         bool
+	rejectedCount, earlierRejectedCount uint64
+	lastRejectionTime                   time.Time
+	pools                               poolTable
+	handshakeCapacity                   int64
+	isStopped                           bool
 
 	// For the metrics.
 	admittedCounts  [kindCount]uint64
 	congestionCount uint64
 }
 
-// NewGate returns the gate of a process that has cpuCount CPUs. It needs calls of Tick.
-func NewGate(cpuCount int) *Gate {
-	g := &Gate{cpuCount: int64(cpuCount), queueLength: int64(min(queueLengthPerCPU*cpuCount, maxQueueLength)), wake: make(chan struct{}, 1)}
+// NewController returns the gate of a process that has cpuCount CPUs. It needs calls of Tick.
+func NewController(cpuCount int) *Controller {
+	g := &Controller{cpuCount: int64(cpuCount), queueLength: int64(min(queueLengthPerCPU*cpuCount, maxQueueLength)), wake: make(chan struct{}, 1)}
 	maxSize := maxBudgetPerCPU * time.Duration(cpuCount)
 	g.cpu.budget = budget{size: initialBudget, balance: initialBudget, maxSize: maxSize}
 	g.backend.budget = budget{size: maxSize, balance: maxSize, maxSize: maxSize}
@@ -150,7 +150,7 @@ func NewGate(cpuCount int) *Gate {
 }
 
 // LimitWaitingHandshakes lowers the capacity of their queue to count.
-func (g *Gate) LimitWaitingHandshakes(count int) {
+func (g *Controller) LimitWaitingHandshakes(count int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.handshakeCapacity = min(g.handshakeCapacity, int64(count))
@@ -161,7 +161,7 @@ type ignoringWaiter struct{}
 func (ignoringWaiter) Resume(bool) {}
 
 // Submit admits, refuses or queues work. It changes work.Kind if the client has no priority left, or retries.
-func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
+func (g *Controller) Submit(work *Work, waiter Waiter, now time.Time) Result {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if work.Kind == Priority && !g.priorities.spend(work, now) {
@@ -174,9 +174,9 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 	}
 	queue := g.queues[work.Kind]
 	if work.IsOrder && g.hasTooManyOrders(work.Client) {
-		queue.refusedCount++
+		queue.rejectedCount++
 		work.isDeferred = true
-		return Refused
+		return Rejected
 	}
 	// Priority requests borrow from the next two ticks, so they wait only if they would displace all others.
 	if g.spendPrepayment(work, now) || g.isStopped || g.hasBalance(work.Kind) || work.Kind == Priority && queue.Len() == 0 && g.cpu.balance > -2*g.cpu.size {
@@ -223,23 +223,23 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 		g.handshakeCount = 0
 	}
 	if !queue.Push(item, g.getCapacity(work, now)) {
-		return Refused
+		return Rejected
 	}
 	return verdict
 }
 
 // hasOtherNetworks reports whether work of a network other than client's waits.
-func (g *Gate) hasOtherNetworks(client Client) bool {
+func (g *Controller) hasOtherNetworks(client Client) bool {
 	return slices.ContainsFunc(g.queues[:], func(queue *Queue) bool { return queue.root.size > queue.getNetworkSize(client) })
 }
 
-func (g *Gate) hasBalance(kind Kind) bool {
+func (g *Controller) hasBalance(kind Kind) bool {
 	return g.cpu.balance > 0 && (!kind.usesBackend() || g.hasBackendBalance()) && (kind != Handshake || g.pacer.hasBalance())
 }
 
-func (g *Gate) hasBackendBalance() bool { return g.backend.balance > 0 && g.ceiling.hasBalance() }
+func (g *Controller) hasBackendBalance() bool { return g.backend.balance > 0 && g.ceiling.hasBalance() }
 
-func (g *Gate) spend(kind Kind, cost time.Duration) {
+func (g *Controller) spend(kind Kind, cost time.Duration) {
 	g.admittedCounts[kind]++
 	g.cpu.balance -= cost
 	g.commonShare.recentCost += float64(cost)
@@ -253,18 +253,18 @@ func (g *Gate) spend(kind Kind, cost time.Duration) {
 	}
 }
 
-func (g *Gate) scheduleTick() {
+func (g *Controller) scheduleTick() {
 	select {
 	case g.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (g *Gate) getCapacity(work *Work, now time.Time) int64 {
+func (g *Controller) getCapacity(work *Work, now time.Time) int64 {
 	switch work.Kind {
 	case Request:
 		// The refusals of a client with the majority free enough connections, so another one can wait out a stall.
-		if !g.isRefusing(now) || g.majority.isOther(work.Client) {
+		if !g.isRejecting(now) || g.majority.isOther(work.Client) {
 			return burstFactor * g.queueLength
 		}
 		// A waiting handshake shows that the network lacks a connection, which a refusal would free.
@@ -284,7 +284,7 @@ func (g *Gate) getCapacity(work *Work, now time.Time) int64 {
 
 // Tick renews the budget after a tick that was late by delay, and spends it on the waiters. It reports
 // whether another tick is due in any case.
-func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
+func (g *Controller) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	target := g.commonShare.selectTargetDelay(tickInterval + delay)
@@ -295,45 +295,45 @@ func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	g.backend.renew()
 	g.ceiling.renew(now)
 	g.pacer.renew(g.getPacedWait(now), g.cpu.meanDelay, now)
-	g.queues[Handshake].RefuseBefore(now.Add(-maxHandshakeWait))
-	g.pacer.recordRefusals(g.queues[Handshake].refusedCount, now)
+	g.queues[Handshake].RejectBefore(now.Add(-maxHandshakeWait))
+	g.pacer.recordRejections(g.queues[Handshake].rejectedCount, now)
 	minCount := g.admittedCounts[Handshake] + uint64(min(tickInterval+delay, time.Second).Seconds()*minPooledRatePerCPU*float64(g.cpuCount))
 	for g.admitNext(now) {
 	}
 	for g.admittedCounts[Handshake] < minCount && g.isPoolWaiting() {
 		g.admitItem(Handshake, now)
 	}
-	g.refuseOverdueWork(now)
+	g.rejectOverdueWork(now)
 	// Only a tick refills the ceiling, and only an idle sample ends an overload.
 	return !g.hasBalance(Request) || g.ceiling.overloadedCount > 0 || g.pacer.isActive
 }
 
-// isRefusing reports whether queueLength requests were refused without a pause of overloadTime, and none has followed yet.
-func (g *Gate) isRefusing(now time.Time) bool {
-	return g.refusedCount-g.earlierRefusedCount >= uint64(g.queueLength) && now.Sub(g.lastRefusalTime) < overloadTime
+// isRejecting reports whether queueLength requests were refused without a pause of overloadTime, and none has followed yet.
+func (g *Controller) isRejecting(now time.Time) bool {
+	return g.rejectedCount-g.earlierRejectedCount >= uint64(g.queueLength) && now.Sub(g.lastRejectionTime) < overloadTime
 }
 
-func (g *Gate) refuseOverdueWork(now time.Time) {
+func (g *Controller) rejectOverdueWork(now time.Time) {
 	requestWait := maxBurstWait
-	if g.isRefusing(now) && !g.majority.hasMajority() {
+	if g.isRejecting(now) && !g.majority.hasMajority() {
 		requestWait = maxWait
 	}
 	for kind, wait := range [kindCount]time.Duration{
 		Request: requestWait, retry: maxRetryWait, Priority: maxBurstWait, Handshake: maxHandshakeWait, Input: maxWait, Lookup: maxWait,
 	} {
-		g.queues[kind].RefuseBefore(now.Add(-wait))
+		g.queues[kind].RejectBefore(now.Add(-wait))
 	}
-	count := g.queues[Request].refusedCount + g.queues[retry].refusedCount
-	if now.Sub(g.lastRefusalTime) >= overloadTime {
-		g.earlierRefusedCount = g.refusedCount
+	count := g.queues[Request].rejectedCount + g.queues[retry].rejectedCount
+	if now.Sub(g.lastRejectionTime) >= overloadTime {
+		g.earlierRejectedCount = g.rejectedCount
 	}
-	if count > g.refusedCount {
-		g.refusedCount, g.lastRefusalTime = count, now
+	if count > g.rejectedCount {
+		g.rejectedCount, g.lastRejectionTime = count, now
 	}
 }
 
 // admitNext reports false if no work that waits has a balance.
-func (g *Gate) admitNext(now time.Time) bool {
+func (g *Controller) admitNext(now time.Time) bool {
 	next, nextTurn := kindCount, int64(math.MaxInt64)
 	for kind, queue := range g.queues {
 		if queue.Len() == 0 || !g.hasBalance(Kind(kind)) {
@@ -352,7 +352,7 @@ func (g *Gate) admitNext(now time.Time) bool {
 }
 
 // admitItem admits the next item of the queue of kind, which must not be empty.
-func (g *Gate) admitItem(kind Kind, now time.Time) {
+func (g *Controller) admitItem(kind Kind, now time.Time) {
 	item := g.popItem(kind, now)
 	if kind == Handshake && item.reward != nil && g.handshakeCount < handshakeBurstPerCPU*g.cpuCount {
 		g.handshakeCount++
@@ -380,10 +380,10 @@ func (g *Gate) admitItem(kind Kind, now time.Time) {
 
 // popItem departs from the clients' turns in a burst. They would put its whole wait on the largest client, whose
 // requests would be refused although all of them could be on time.
-func (g *Gate) popItem(kind Kind, now time.Time) Item {
+func (g *Controller) popItem(kind Kind, now time.Time) Item {
 	queue := g.queues[kind]
 	if oldest := queue.getOldest(); kind == Request && now.Sub(oldest.StartTime) >= maxWait &&
-		oldest.Client.Network != commonNetwork && !g.isRefusing(now) && !g.majority.hasMajority() {
+		oldest.Client.Network != commonNetwork && !g.isRejecting(now) && !g.majority.hasMajority() {
 		queue.removeItem(oldest)
 		return oldest.Item
 	}
@@ -392,7 +392,7 @@ func (g *Gate) popItem(kind Kind, now time.Time) Item {
 
 // getWeight counts the waiting networks, so that a network gets the same share in each queue, but no queue outweighs
 // the requests. A handshake is of use only if a request follows, so handshakes yield further to a long queue of those.
-func (g *Gate) getWeight(kind Kind) int {
+func (g *Controller) getWeight(kind Kind) int {
 	const shortQueueLength, handshakeDivisor = 16, 8
 	limit, scale := max(g.queues[Request].countNetworks(), g.queues[retry].countNetworks(), 1), 1
 	if kind != Request && g.queues[retry].Len() > 0 { // Retries take their turns from first attempts alone.
@@ -408,7 +408,7 @@ func (g *Gate) getWeight(kind Kind) int {
 }
 
 // ReportCompletion raises the share of client's network, because an order of that cost has led to a certificate.
-func (g *Gate) ReportCompletion(client Client, cost time.Duration) {
+func (g *Controller) ReportCompletion(client Client, cost time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.commonShare.removeNetwork(g.priorities.hashNetwork(client), client.Network)
@@ -416,12 +416,12 @@ func (g *Gate) ReportCompletion(client Client, cost time.Duration) {
 	*reward = min(*reward+rewardFactor*cost, maxRewardPerCPU*time.Duration(g.cpuCount))
 }
 
-func (g *Gate) findReward(client Client) *time.Duration {
+func (g *Controller) findReward(client Client) *time.Duration {
 	return &g.rewards[g.priorities.hashNetwork(client)]
 }
 
 // ReportCongestion lowers the rate of requests because a backend cannot keep up.
-func (g *Gate) ReportCongestion() {
+func (g *Controller) ReportCongestion() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.backend.isCongested = true
@@ -429,7 +429,7 @@ func (g *Gate) ReportCongestion() {
 }
 
 // IsOverloaded reports whether requests of client's network, or of many networks, wait. Optional work then yields.
-func (g *Gate) IsOverloaded(client Client) bool {
+func (g *Controller) IsOverloaded(client Client) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	requests := g.queues[Request]
@@ -437,7 +437,7 @@ func (g *Gate) IsOverloaded(client Client) bool {
 }
 
 // EstimateCPUDelay returns how long the budget needs to admit all waiters, or 0 if they wait for a backend.
-func (g *Gate) EstimateCPUDelay() time.Duration {
+func (g *Controller) EstimateCPUDelay() time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.cpu.balance > 0 {

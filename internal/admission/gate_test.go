@@ -24,18 +24,18 @@ type source struct {
 	costFactor      float64
 	completesOrders bool
 
-	submittedCount                            uint64
-	waitingCount, admittedCount, refusedCount int
-	longestWait                               time.Duration
+	submittedCount                             uint64
+	waitingCount, admittedCount, rejectedCount int
+	longestWait                                time.Duration
 }
 
 func (s *source) getAdmittedFraction() float64 {
-	return float64(s.admittedCount) / float64(s.admittedCount+s.refusedCount)
+	return float64(s.admittedCount) / float64(s.admittedCount+s.rejectedCount)
 }
 
-// simulation runs a Gate in front of CPUs with one FIFO queue, in virtual time.
+// simulation runs a Controller in front of CPUs with one FIFO queue, in virtual time.
 type simulation struct {
-	gate           *Gate
+	gate           *Controller
 	start, now     time.Time
 	nextTick       time.Time
 	delay          time.Duration // of the current tick
@@ -48,12 +48,12 @@ type simulation struct {
 
 // simulate returns the results of 10 s after 5 s of warm-up.
 func simulate(sources ...*source) *simulation {
-	s := &simulation{gate: NewGate(testCPUCount), start: time.Unix(1e9, 0), sources: sources}
+	s := &simulation{gate: NewController(testCPUCount), start: time.Unix(1e9, 0), sources: sources}
 	s.now = s.start
 	s.runFor(5 * time.Second)
 	s.longestBacklog, s.usedTime = 0, 0
 	for _, source := range sources {
-		source.admittedCount, source.refusedCount, source.longestWait = 0, 0, 0
+		source.admittedCount, source.rejectedCount, source.longestWait = 0, 0, 0
 	}
 	s.runFor(10 * time.Second)
 	return s
@@ -94,7 +94,7 @@ func (s *simulation) submit(source *source) {
 		source.waitingCount--
 		source.longestWait = max(source.longestWait, s.now.Sub(startTime))
 		if !admitted {
-			source.refusedCount++
+			source.rejectedCount++
 			return
 		}
 		source.admittedCount++
@@ -127,7 +127,7 @@ func newGreedySource(network uint64, kind Kind, cost time.Duration) *source {
 	}}
 }
 
-func TestGateUnderOverload(t *testing.T) {
+func TestAdmissionControllerUnderOverload(t *testing.T) {
 	for _, costFactor := range []float64{0.25, 1, 3} {
 		orders := newOrderSource(5*int(float64(ordersPerSecond)/costFactor), 1, 1, 1000)
 		orders.costFactor = costFactor
@@ -144,8 +144,8 @@ func TestGateUnderOverload(t *testing.T) {
 
 func TestOneAddressIsNotLimitedWhileThereIsRoom(t *testing.T) {
 	provider, others := newOrderSource(ordersPerSecond*6/10, 1, 1, 1), newOrderSource(ordersPerSecond*3/10, 100, 10_000, 1)
-	if simulate(provider, others); provider.refusedCount > 0 || provider.longestWait > 2*tickInterval {
-		t.Errorf("%d orders were refused and one waited %v", provider.refusedCount, provider.longestWait)
+	if simulate(provider, others); provider.rejectedCount > 0 || provider.longestWait > 2*tickInterval {
+		t.Errorf("%d orders were refused and one waited %v", provider.rejectedCount, provider.longestWait)
 	}
 }
 
@@ -168,8 +168,8 @@ func TestGreedyClientsGetOnlyWhatIsLeft(t *testing.T) {
 			return Work{Client: Client{Network: 100 + index}, Kind: Handshake, Cost: orderCost}
 		}
 		result := simulate(append(greedy, orders, handshakes)...)
-		if refusedCount, wait := orders.refusedCount+handshakes.refusedCount, max(orders.longestWait, handshakes.longestWait); refusedCount > 0 || wait > time.Second {
-			t.Errorf("beside client %d, %d orders and handshakes were refused and one waited %v", index, refusedCount, wait)
+		if rejectedCount, wait := orders.rejectedCount+handshakes.rejectedCount, max(orders.longestWait, handshakes.longestWait); rejectedCount > 0 || wait > time.Second {
+			t.Errorf("beside client %d, %d orders and handshakes were refused and one waited %v", index, rejectedCount, wait)
 		}
 		if result.getUtilization() < 0.9 {
 			t.Errorf("beside client %d, the utilization is %.2f", index, result.getUtilization())
@@ -185,14 +185,14 @@ func TestProviderThatCompletesOrdersOutweighsClientsThatDoNot(t *testing.T) {
 		sources = append(sources, newOrderSource(ordersPerSecond, 10+network, 1, 1000),
 			newGreedySource(20+network, Handshake, time.Millisecond), newGreedySource(30+network, Input, time.Millisecond))
 	}
-	if simulate(sources...); provider.refusedCount > 0 {
-		t.Errorf("%d of the provider's orders were refused", provider.refusedCount)
+	if simulate(sources...); provider.rejectedCount > 0 {
+		t.Errorf("%d of the provider's orders were refused", provider.rejectedCount)
 	}
 
 	flood, others := newOrderSource(5*ordersPerSecond, 1, 1, 1000), newOrderSource(ordersPerSecond*6/10, 100, 10_000, 1)
 	flood.completesOrders = true
-	if simulate(flood, others); others.refusedCount > 0 || others.longestWait > time.Second {
-		t.Errorf("beside a flood that completes its orders, %d were refused and one waited %v", others.refusedCount, others.longestWait)
+	if simulate(flood, others); others.rejectedCount > 0 || others.longestWait > time.Second {
+		t.Errorf("beside a flood that completes its orders, %d were refused and one waited %v", others.rejectedCount, others.longestWait)
 	}
 }
 
@@ -214,13 +214,13 @@ func TestLargeOrderDoesNotPostponeTheRequestsOfOthers(t *testing.T) {
 }
 
 func TestInputOfAnIssuingNetworkWaitsOnlyForOthersOrBeyondItsReward(t *testing.T) {
-	gate, issuing := NewGate(1), Client{Network: 1}
-	submit := func(client Client, kind Kind, cost time.Duration) Verdict {
+	gate, issuing := NewController(1), Client{Network: 1}
+	submit := func(client Client, kind Kind, cost time.Duration) Result {
 		return gate.Submit(&Work{Client: client, Kind: kind, Cost: cost}, ignoringWaiter{}, time.Unix(1e9, 0))
 	}
 	submit(issuing, Request, time.Hour)
 	gate.ReportCompletion(issuing, time.Second)
-	for index, expected := range []Verdict{Admitted, Admitted, Admitted, Queued} {
+	for index, expected := range []Result{Admitted, Admitted, Admitted, Queued} {
 		if verdict := submit(issuing, Input, time.Second); verdict != expected {
 			t.Errorf("payment %d has the verdict %d, expected %d", index, verdict, expected)
 		}
@@ -235,8 +235,8 @@ func TestInputOfAnIssuingNetworkWaitsOnlyForOthersOrBeyondItsReward(t *testing.T
 func TestFloodingAccountLosesOnlyItsOwnOrders(t *testing.T) {
 	flood, others := newOrderSource(5*ordersPerSecond, 1, 1, 1), newOrderSource(ordersPerSecond/2, 1, 1, 1000)
 	flood.newWork = func(uint64) Work { return Work{Client: Client{1, 0}, Cost: orderCost, IsOrder: true} }
-	if simulate(flood, others); others.refusedCount > 0 {
-		t.Errorf("%d orders of other accounts at the same address were refused", others.refusedCount)
+	if simulate(flood, others); others.rejectedCount > 0 {
+		t.Errorf("%d orders of other accounts at the same address were refused", others.rejectedCount)
 	}
 }
 
@@ -285,13 +285,13 @@ func TestHandshakesYieldToABacklogOfRequestsFromManyNetworks(t *testing.T) {
 func TestRevocationGoesAheadOfAStorm(t *testing.T) {
 	revocations := &source{rate: 3, newWork: func(uint64) Work { return Work{Client: Client{1, 1}, Kind: Priority, Cost: 600 * time.Microsecond} }}
 	simulate(revocations, newOrderSource(5*ordersPerSecond, 1, 100_000, 1))
-	if revocations.refusedCount > 0 || revocations.longestWait > 0 {
-		t.Errorf("%d revocations were refused and one waited %v", revocations.refusedCount, revocations.longestWait)
+	if revocations.rejectedCount > 0 || revocations.longestWait > 0 {
+		t.Errorf("%d revocations were refused and one waited %v", revocations.rejectedCount, revocations.longestWait)
 	}
 }
 
 // countPriorityRequests returns how many consecutive requests keep their priority. confirms plays a request of the order's account.
-func countPriorityRequests(gate *Gate, confirms bool, getStep func(index int) Step) (count int) {
+func countPriorityRequests(gate *Controller, confirms bool, getStep func(index int) Step) (count int) {
 	for ; count < 5000; count++ {
 		work := Work{Client: Client{Network: 1}, Kind: Priority, Cost: 100 * time.Microsecond, Step: getStep(count)}
 		if gate.Submit(&work, ignoringWaiter{}, time.Unix(1e9, 0)); work.Kind != Priority {
@@ -307,7 +307,7 @@ func countPriorityRequests(gate *Gate, confirms bool, getStep func(index int) St
 func TestCreditOfAnOrderIsBoundedAndNeedsNoSharedState(t *testing.T) {
 	getSameStep := func(int) Step { return Step{Order: [16]byte{1}, Number: 2} }
 	getNewStep := func(index int) Step { return Step{Order: [16]byte{2}, Number: index} }
-	gate := NewGate(1)
+	gate := NewController(1)
 	gate.GrantCredit([16]byte{1}, 2)
 	if count := countPriorityRequests(gate, false, getNewStep); count != int(allowanceBurst/(100*time.Microsecond)) {
 		t.Errorf("%d requests for unknown orders went ahead, expected those of allowanceBurst", count)
@@ -315,10 +315,10 @@ func TestCreditOfAnOrderIsBoundedAndNeedsNoSharedState(t *testing.T) {
 	if count := countPriorityRequests(gate, true, getSameStep); count != stepCredit {
 		t.Errorf("%d requests of an admitted order went ahead, expected %d", count, stepCredit)
 	}
-	if count := countPriorityRequests(NewGate(1), true, getSameStep); count != 1+stepCredit {
+	if count := countPriorityRequests(NewController(1), true, getSameStep); count != 1+stepCredit {
 		t.Errorf("%d requests went ahead on another frontend, expected %d", count, 1+stepCredit)
 	}
-	if count := countPriorityRequests(NewGate(1), true, getNewStep); count != 5000 {
+	if count := countPriorityRequests(NewController(1), true, getNewStep); count != 5000 {
 		t.Errorf("only %d steps of different orders went ahead on another frontend", count)
 	}
 }
@@ -340,10 +340,10 @@ func TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts(t *testing.T) {
 	}
 }
 
-func TestRunAdmitsWaitersAndRefusesThemAtItsEnd(t *testing.T) {
+func TestRunAdmitsWaitersAndRejectsThemAtItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		gate := NewGate(1)
+		gate := NewController(1)
 		go gate.Run(ctx, func() {})
 		start := time.Now()
 		if !gate.Wait(&Work{Cost: initialBudget}) || !gate.Wait(&Work{Cost: time.Minute}) || time.Since(start) != tickInterval {
@@ -359,7 +359,7 @@ func TestRunAdmitsWaitersAndRefusesThemAtItsEnd(t *testing.T) {
 func TestNetworksWithoutOrdersCauseLittleWaitForTheCPU(t *testing.T) {
 	orders := newOrderSource(ordersPerSecond/2, 100, 10_000, 1)
 	result := simulate(orders, newGreedySource(1, Request, 150*time.Microsecond), newGreedySource(2, Input, 200*time.Microsecond))
-	if delay := result.gate.cpu.meanDelay; delay > targetDelay/2 || orders.refusedCount > 0 {
-		t.Errorf("the mean wait for the CPU is %v and %d orders were refused, expected at most %v and none", delay, orders.refusedCount, targetDelay/2)
+	if delay := result.gate.cpu.meanDelay; delay > targetDelay/2 || orders.rejectedCount > 0 {
+		t.Errorf("the mean wait for the CPU is %v and %d orders were refused, expected at most %v and none", delay, orders.rejectedCount, targetDelay/2)
 	}
 }

@@ -26,9 +26,9 @@ type handshakePacer struct {
 	lastTick      time.Time
 	admittedCount float64 // since lastTick
 	rate, balance float64
-	// refusedCount is that of the queue of handshakes at the last tick, and lastRefusalTime when it last grew.
-	refusedCount    uint64
-	lastRefusalTime time.Time
+	// rejectedCount is that of the queue of handshakes at the last tick, and lastRejectionTime when it last grew.
+	rejectedCount     uint64
+	lastRejectionTime time.Time
 }
 
 func (p *handshakePacer) hasBalance() bool { return !p.isActive || p.balance > 0 }
@@ -40,7 +40,7 @@ func (p *handshakePacer) spend() {
 
 // getPacedWait returns the longest wait of a handshake, or 0 if handshakes must not be paced: one of a pool waits, or
 // there is a backlog of other work, which would take all that the handshakes leave.
-func (g *Gate) getPacedWait(now time.Time) time.Duration {
+func (g *Controller) getPacedWait(now time.Time) time.Duration {
 	for kind, queue := range g.queues {
 		if Kind(kind) != Handshake && queue.getLongestWait(now) >= otherBacklogWait {
 			return 0
@@ -53,21 +53,21 @@ func (g *Gate) getPacedWait(now time.Time) time.Duration {
 }
 
 // getHandshakeCapacity is lower in a lasting overload, unless the networks that complete no order are part of it.
-func (g *Gate) getHandshakeCapacity(now time.Time) int64 {
+func (g *Controller) getHandshakeCapacity(now time.Time) int64 {
 	p := &g.pacer
-	if !p.isActive || now.Sub(p.lastRefusalTime) >= sheddingWait || g.queues[Handshake].getNetworkSize(Client{Network: commonNetwork}) > 0 {
+	if !p.isActive || now.Sub(p.lastRejectionTime) >= sheddingWait || g.queues[Handshake].getNetworkSize(Client{Network: commonNetwork}) > 0 {
 		return g.handshakeCapacity
 	}
 	return min(g.handshakeCapacity, int64(max(p.rate, minPacedRate)*sheddingWait.Seconds()))
 }
 
-func (p *handshakePacer) recordRefusals(refusedCount uint64, now time.Time) {
-	if refusedCount > p.refusedCount {
-		p.refusedCount, p.lastRefusalTime = refusedCount, now
+func (p *handshakePacer) recordRejections(rejectedCount uint64, now time.Time) {
+	if rejectedCount > p.rejectedCount {
+		p.rejectedCount, p.lastRejectionTime = rejectedCount, now
 	}
 }
 
-// renew starts a tick. longestWait is from Gate.getPacedWait.
+// renew starts a tick. longestWait is from Controller.getPacedWait.
 func (p *handshakePacer) renew(longestWait, meanDelay time.Duration, now time.Time) {
 	elapsed := min(now.Sub(p.lastTick), time.Hour).Seconds()
 	switch headroom := max(1-float64(meanDelay)/float64(targetDelay), -2); {

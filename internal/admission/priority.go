@@ -85,7 +85,7 @@ func (t *priorityTable) grantCredit(step Step) {
 }
 
 // GrantCredit lets the next steps of an admitted order and of its authorizations go ahead.
-func (g *Gate) GrantCredit(order [16]byte, authorizationCount int) {
+func (g *Controller) GrantCredit(order [16]byte, authorizationCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for number := range 1 + authorizationCount {
@@ -95,7 +95,7 @@ func (g *Gate) GrantCredit(order [16]byte, authorizationCount int) {
 
 // ConfirmStep records that submitted work continues an order of its signer. If another frontend admitted that
 // order, it gets credit here too, and the allowance that work has spent is returned.
-func (g *Gate) ConfirmStep(work *Work) {
+func (g *Controller) ConfirmStep(work *Work) {
 	if work.Step == (Step{}) {
 		return
 	}

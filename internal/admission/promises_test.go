@@ -14,7 +14,7 @@ const modelFaultStart = 20 * time.Second
 // The errors of checkOnTimeFraction, checkRequestTime and checkDeliveredFraction.
 const (
 	latePattern        = `([\d.]+) of the orders finished within 10 s, expected 0\.99`
-	unansweredPattern  = `a request was unanswered for ([\d.]+)s, expected at most 6 s`
+	noResponsePattern  = `a request was unanswered for ([\d.]+)s, expected at most 6 s`
 	undeliveredPattern = `([\d.]+) of the capacity was delivered, expected 0\.85`
 )
 
@@ -83,7 +83,7 @@ func TestLateOrdersDoNotSustainABacklog(t *testing.T) {
 	testutil.RequireNoError(t, runRepeatedFailovers().checkOnTimeFraction(0.85))
 }
 
-func TestNewConnectionsOfABacklogAreAnsweredWithinSixSeconds(t *testing.T) {
+func TestNewConnectionsOfABacklogAreServedWithinSixSeconds(t *testing.T) {
 	t.Parallel()
 	model := newPeakLoadModel()
 	model.cpuShortage = newFault(7 * time.Second)
@@ -120,11 +120,11 @@ func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
 	model := newPeakLoadModel()
 	model.load, model.cpuShortage = 1, newFault(20*time.Second) // The handshakes of all arrivals would take 120% of the CPU.
 	model.run()
-	testutil.ExpectFailure(t, model.checkRequestTime(), unansweredPattern, testutil.Severity{Min: 6.5, Max: 7})
-	testutil.ExpectFailure(t, runRepeatedFailovers().checkRequestTime(), unansweredPattern, testutil.Severity{Min: 6.5, Max: 7})
+	testutil.ExpectFailure(t, model.checkRequestTime(), noResponsePattern, testutil.Severity{Min: 6.5, Max: 7})
+	testutil.ExpectFailure(t, runRepeatedFailovers().checkRequestTime(), noResponsePattern, testutil.Severity{Min: 6.5, Max: 7})
 }
 
-func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
+func TestKnownIssueRejectionsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
 	t.Parallel()
 	model := &frontendModel{load: 5, measured: newFault(10 * time.Second)}
 	model.run()
@@ -150,7 +150,7 @@ func TestShortClientTimeoutsSustainNoBacklog(t *testing.T) {
 }
 
 // This is how the scenario slow-mirror misses its p99. The model needs no mirror for it.
-func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
+func TestKnownIssueShortCPUShortageAtPeakLoadRaisesTheP99(t *testing.T) {
 	t.Parallel()
 	model := newPeakLoadModel()
 	model.cpuShortage = newFault(4 * time.Second)

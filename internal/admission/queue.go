@@ -24,8 +24,8 @@ type Queue struct {
 	cpuTime  time.Duration // of all items
 	staleAge time.Duration
 	// Until staleUntil new clients go first, because even a network with one item has waited for staleAge.
-	staleUntil   time.Time
-	refusedCount uint64
+	staleUntil    time.Time
+	rejectedCount uint64
 }
 
 // Item is an entry of a Queue.
@@ -36,7 +36,7 @@ type Item struct {
 	StartTime  time.Time
 	Waiter     Waiter
 
-	// A Gate takes cpuTime from its budget, and from reward unless that is nil.
+	// A Controller takes cpuTime from its budget, and from reward unless that is nil.
 	cpuTime   time.Duration
 	reward    *time.Duration
 	attempt   *firstAttempt // as in Work
@@ -63,12 +63,12 @@ func (q *Queue) Push(item Item, capacity int64) bool {
 	for freed := int64(0); q.root.size+item.Size > capacity && freed < item.Size; {
 		larger := q.root.findLargerAccount(item.Client, item.Size)
 		if larger == nil {
-			q.refusedCount++
+			q.rejectedCount++
 			return false
 		}
 		victim := larger.items.Back().Value.(*queuedItem)
 		freed += victim.Size
-		q.refuseItem(victim)
+		q.rejectItem(victim)
 	}
 	isStale := item.StartTime.Before(q.staleUntil)
 	added := &queuedItem{Item: item, account: q.root}
@@ -107,10 +107,10 @@ func (q *Queue) Pop(now time.Time) Item {
 	return next.Item
 }
 
-// RefuseBefore refuses the items that started at cutoff or earlier.
-func (q *Queue) RefuseBefore(cutoff time.Time) {
+// RejectBefore refuses the items that started at cutoff or earlier.
+func (q *Queue) RejectBefore(cutoff time.Time) {
 	for q.Len() > 0 && !q.getOldest().StartTime.After(cutoff) {
-		q.refuseItem(q.getOldest())
+		q.rejectItem(q.getOldest())
 	}
 }
 
@@ -128,9 +128,9 @@ func (q *Queue) getLongestWait(now time.Time) time.Duration {
 	return now.Sub(q.getOldest().StartTime)
 }
 
-func (q *Queue) refuseItem(item *queuedItem) {
+func (q *Queue) rejectItem(item *queuedItem) {
 	q.removeItem(item)
-	q.refusedCount++
+	q.rejectedCount++
 	item.Waiter.Resume(false)
 }
 

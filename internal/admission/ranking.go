@@ -46,7 +46,7 @@ func (p *Pool[T]) FindCandidates() (victim, lowest T, isFull bool) {
 	if p.root.size < p.capacity {
 		return victim, lowest, false
 	}
-	return p.findVictim().Owner, p.findLowestRank(p.root.drawAccount).Owner, true
+	return p.findVictim().Owner, p.findLowestRank(p.root.sampleAccount).Owner, true
 }
 
 // findVictim requires a pool that is not empty.
@@ -56,7 +56,7 @@ func (p *Pool[T]) findVictim() *Holding[T] {
 	case p.ranking.GetRank == nil:
 		return largest.getFirst(bySize).items.Front().Value.(*Holding[T])
 	case largest.size <= p.ranking.SmallSize:
-		return p.findLowestRank(p.root.drawAccount)
+		return p.findLowestRank(p.root.sampleAccount)
 	}
 	return p.findLowestRank(func() *node { return largest.getFirst(bySize) })
 }
@@ -76,8 +76,8 @@ func (p *Pool[T]) findLowestRank(selectAccount func() *node) (lowest *Holding[T]
 	return lowest
 }
 
-// drawAccount returns the largest account of a random network of the root n.
-func (n *node) drawAccount() *node {
+// sampleAccount returns the largest account of a random network of the root n.
+func (n *node) sampleAccount() *node {
 	networks := n.heaps[bySize].nodes
 	return networks[rand.IntN(len(networks))].getFirst(bySize)
 }

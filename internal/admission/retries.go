@@ -63,7 +63,7 @@ func (t *retryTable) recordAttempt(work *Work, now time.Time) (isRetry bool, age
 }
 
 // shouldDeferOrder reports whether a refusal makes an order late, so that an early retry would only make others late too.
-func (g *Gate) shouldDeferOrder(client Client, isRepeated bool) bool {
+func (g *Controller) shouldDeferOrder(client Client, isRepeated bool) bool {
 	if g.ceiling.isActive() && !g.majority.isOther(client) {
 		return true
 	}
@@ -73,7 +73,7 @@ func (g *Gate) shouldDeferOrder(client Client, isRepeated bool) bool {
 
 // promoteRetry reports whether work repeats a request and may go ahead of first attempts. Anybody can repeat
 // one, so a network without a reward pays from its allowance, and only while few of its requests wait.
-func (g *Gate) promoteRetry(work *Work, now time.Time) bool {
+func (g *Controller) promoteRetry(work *Work, now time.Time) bool {
 	if work.Kind != Request || work.Path == "" {
 		return false
 	}

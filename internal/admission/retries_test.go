@@ -31,10 +31,10 @@ func TestRetryingFloodDisplacesNoFirstAttempt(t *testing.T) {
 		// The effect of a stall, in which all queues fill, must not last.
 		result.backlog += 3 * time.Second * testCPUCount
 		result.runFor(10 * time.Second)
-		orders.refusedCount, orders.longestWait = 0, 0
+		orders.rejectedCount, orders.longestWait = 0, 0
 		result.runFor(5 * time.Second)
-		if orders.refusedCount > 0 || orders.longestWait > maxWait/2 {
-			t.Errorf("beside %s, %d orders were refused and one waited %v", name, orders.refusedCount, orders.longestWait)
+		if orders.rejectedCount > 0 || orders.longestWait > maxWait/2 {
+			t.Errorf("beside %s, %d orders were refused and one waited %v", name, orders.rejectedCount, orders.longestWait)
 		}
 	}
 }
@@ -66,13 +66,13 @@ func TestLookupsDoNotWaitBehindRetries(t *testing.T) {
 	lookups := &source{rate: ordersPerSecond / 2, newWork: func(index uint64) Work {
 		return Work{Client: Client{1, 1 + index%anonymousAccountCount}, Kind: Lookup, Cost: orderCost / 8}
 	}}
-	if simulate(newRetryingSource(), lookups); lookups.refusedCount > 0 || lookups.longestWait > maxWait/4 {
-		t.Errorf("%d lookups were refused and one waited %v", lookups.refusedCount, lookups.longestWait)
+	if simulate(newRetryingSource(), lookups); lookups.rejectedCount > 0 || lookups.longestWait > maxWait/4 {
+		t.Errorf("%d lookups were refused and one waited %v", lookups.rejectedCount, lookups.longestWait)
 	}
 }
 
 func TestFewRetriesOfANetworkWithoutCertificatesGoAhead(t *testing.T) {
-	gate, now := NewGate(testCPUCount), time.Unix(1e9, 0)
+	gate, now := NewController(testCPUCount), time.Unix(1e9, 0)
 	gate.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
 	for range 1000 {
 		gate.Submit(&Work{Client: Client{Network: 1}, Cost: 150 * time.Microsecond, Path: "/order"}, ignoringWaiter{}, now)

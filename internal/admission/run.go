@@ -6,10 +6,10 @@ import (
 )
 
 // Wait submits work, and blocks until it is admitted or refused: for about 5 s at most.
-func (g *Gate) Wait(work *Work) bool { return g.WaitUnlessCanceled(work, nil) }
+func (g *Controller) Wait(work *Work) bool { return g.WaitUnlessCanceled(work, nil) }
 
 // WaitUnlessCanceled is Wait, but returns false once canceled is closed. The work then stays in its queue.
-func (g *Gate) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
+func (g *Controller) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
 	waiter := waiterPool.Get().(channelWaiter)
 	verdict := g.Submit(work, waiter, time.Now())
 	isAdmitted := verdict == Admitted
@@ -26,7 +26,7 @@ func (g *Gate) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
 
 // Run calls Tick until ctx ends, and sleeps while the budget is hardly used. waitForCPU blocks for as long as a request
 // that arrives now would wait to be read. At the end Run refuses all waiters; later work is admitted, and meets a closed server.
-func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
+func (g *Controller) Run(ctx context.Context, waitForCPU func()) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -44,6 +44,6 @@ func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
 	defer g.mutex.Unlock()
 	g.isStopped = true
 	for _, queue := range g.queues {
-		queue.RefuseBefore(time.Now())
+		queue.RejectBefore(time.Now())
 	}
 }

@@ -10,7 +10,7 @@ type channelWaiter chan bool
 
 func (c channelWaiter) Resume(admitted bool) { c <- admitted }
 
-// waiterPool saves an allocation for each wait at the Gate.
+// waiterPool saves an allocation for each wait at the Controller.
 var waiterPool = sync.Pool{New: func() any { return make(channelWaiter, 1) }}
 
 // Semaphore bounds concurrent operations that end soon, such as disk reads, and gives the waiting clients
@@ -46,7 +46,7 @@ func (s *Semaphore) Acquire(client Client, cost int64) bool {
 	defer time.AfterFunc(s.timeout, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.queue.RefuseBefore(startTime)
+		s.queue.RejectBefore(startTime)
 	}).Stop()
 	return <-waiter
 }

@@ -25,7 +25,7 @@ func TestIdentityIsTheAddressOrItsIPv6Prefix(t *testing.T) {
 	}
 }
 
-func TestPoolEvictsTheOldestHoldingOfTheLargestNetwork(t *testing.T) {
+func TestPoolEvictsTheOldestReservationOfTheLargestNetwork(t *testing.T) {
 	pool := NewPool[int](100)
 	holdings := make([]Holding[int], 10)
 	for index := range holdings { // Each account is smaller than the other network.
@@ -127,12 +127,12 @@ func TestQueueResumesEveryItemOnce(t *testing.T) {
 		if queue.Len() > 0 && random.IntN(3) == 0 {
 			queue.Pop(now).Waiter.Resume(true)
 		}
-		queue.RefuseBefore(now.Add(-3 * time.Second))
+		queue.RejectBefore(now.Add(-3 * time.Second))
 		if queue.Len() != openCount || queue.root.size > 100 {
 			t.Fatalf("%d items of size %d, expected %d and at most 100", queue.Len(), queue.root.size, openCount)
 		}
 	}
-	if queue.RefuseBefore(now); !queue.root.isEmpty() || queue.root.size != 0 {
+	if queue.RejectBefore(now); !queue.root.isEmpty() || queue.root.size != 0 {
 		t.Errorf("the empty queue has %d networks and the size %d", len(queue.root.children), queue.root.size)
 	}
 }

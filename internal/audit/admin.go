@@ -48,7 +48,7 @@ func (r *Recorder) RecordAdminEvent(event *admin.Event) error {
 	detail.Action, detail.Operator = Truncate(event.Operation, MaxLabelSize), Truncate(event.Operator, MaxLabelSize)
 	remote, _ := netip.ParseAddrPort(event.RemoteAddress)
 	if event.Stage == admin.StageDenied {
-		<-r.StartRefusal(remote.Addr(), record)
+		<-r.StartRejection(remote.Addr(), record)
 		return nil
 	}
 	record.Address = EncodeAddress(remote.Addr())

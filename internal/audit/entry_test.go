@@ -15,7 +15,7 @@ import (
 
 func TestTextOfARecord(t *testing.T) {
 	record := &Record{
-		Kind: KindRequestRefused, Time: 86400, Address: []byte{192, 0, 2, 1}, Names: []string{"a\n\x1b\u009b\u202e.test"},
+		Kind: KindRequestRejected, Time: 86400, Address: []byte{192, 0, 2, 1}, Names: []string{"a\n\x1b\u009b\u202e.test"},
 		Serials: []mtc.Serial{mtc.NewSerial(1, 2)}, CANumber: 2, NodeDetail: &NodeDetail{Node: "frontend-1", Action: "/a b=c", Message: "{\"a\":\n1}"},
 	}
 	expected := `1970-01-02T00:00:00Z request-refused address=192.0.2.1 names=["a\n\u001b\u009b\u202e.test"] ca=32473.3 serials=["1/2"] node=frontend-1 action="/a b=c" message={"a":1}`

@@ -2,8 +2,8 @@ package audit
 
 import (
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -28,11 +28,11 @@ const (
 	KindValidationFailed
 	KindAuthorizationDeactivated
 	KindCAAUndecided
-	KindIssuanceRefused
+	KindIssuanceRejected
 	KindCertificateIssued
 	KindRevocationRequested
 	KindCertificateRevoked
-	KindRequestRefused
+	KindRequestRejected
 	KindRecordsOmitted
 	KindAdminDenied
 	KindCRLsSigned
@@ -55,9 +55,9 @@ var kindNames = map[Kind]string{
 	KindAccountCreated: "account-created", KindAccountUpdated: "account-updated", KindAccountKeyChanged: "account-key-changed",
 	KindAccountDeactivated: "account-deactivated", KindOrderCreated: "order-created", KindValidationUndecided: "validation-undecided",
 	KindValidationSucceeded: "validation-succeeded", KindValidationFailed: "validation-failed",
-	KindAuthorizationDeactivated: "authorization-deactivated", KindCAAUndecided: "caa-undecided", KindIssuanceRefused: "issuance-refused",
+	KindAuthorizationDeactivated: "authorization-deactivated", KindCAAUndecided: "caa-undecided", KindIssuanceRejected: "issuance-refused",
 	KindCertificateIssued: "certificate-issued", KindRevocationRequested: "revocation-requested", KindCertificateRevoked: "certificate-revoked",
-	KindRequestRefused: "request-refused", KindRecordsOmitted: "records-omitted", KindAdminDenied: "admin-denied", KindCRLsSigned: "crls-signed",
+	KindRequestRejected: "request-refused", KindRecordsOmitted: "records-omitted", KindAdminDenied: "admin-denied", KindCRLsSigned: "crls-signed",
 	KindNodeStarted: "node-started", KindAdminStarted: "admin-started", KindConfigurationReloaded: "configuration-reloaded",
 	KindAdminFinished: "admin-finished", KindNodeStopped: "node-stopped", KindTokenFailed: "token-failed", KindTokenConnected: "token-connected",
 	KindPeerRejected: "peer-rejected", KindNamesResumed: "names-resumed",

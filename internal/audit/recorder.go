@@ -35,8 +35,8 @@ const (
 	// Beyond them, each summaryInterval has one record for each of maxSummaryCount networks, and one for the others.
 	summaryInterval = time.Minute
 	maxSummaryCount = 256
-	// maxRefusalCount bounds the refusals that are being stored.
-	maxRefusalCount = 1024
+	// maxRejectionCount bounds the refusals that are being stored.
+	maxRejectionCount = 1024
 	// maxSpooledCount is the number of files at which the spool accepts no more refusals.
 	maxSpooledCount = 20_000
 )
@@ -65,12 +65,12 @@ type Recorder struct {
 	nextShard atomic.Int64
 	isFailing atomic.Bool // the last attempt to reach a shard failed
 
-	networkBudget *Budget
-	totalBudget   *rate.Limiter
-	refusalSlots  *semaphore.Weighted
-	omittedTotal  prometheus.Counter
-	mutex         sync.Mutex
-	omitted       map[uint64]*omission // by network; 0 stands for those beyond maxSummaryCount
+	networkBudget  *Budget
+	totalBudget    *rate.Limiter
+	rejectionSlots *semaphore.Weighted
+	omittedTotal   prometheus.Counter
+	mutex          sync.Mutex
+	omitted        map[uint64]*omission // by network; 0 stands for those beyond maxSummaryCount
 }
 
 type omission struct {
@@ -83,7 +83,7 @@ func NewRecorder(config RecorderConfig) (*Recorder, error) {
 	r := &Recorder{
 		config: config, spool: spool{directory: config.SpoolDirectory, writeSlots: make(chan struct{}, maxWriteCount)}, spooled: make(chan struct{}, 1), omitted: map[uint64]*omission{},
 		networkBudget: NewBudget(time.Second/networkBytesPerSecond, networkBurstBytes), totalBudget: rate.NewLimiter(totalBytesPerSecond, totalBurstBytes),
-		refusalSlots: semaphore.NewWeighted(maxRefusalCount),
+		rejectionSlots: semaphore.NewWeighted(maxRejectionCount),
 	}
 	factory := promauto.With(config.Registerer)
 	r.omittedTotal = factory.NewCounter(prometheus.CounterOpts{
@@ -120,18 +120,18 @@ func (r *Recorder) getRequestTimeout() time.Duration {
 // Spool returns once the node's disk holds records or, if that fails, a shard.
 func (r *Recorder) Spool(records ...*Record) error { return r.store(r.encode(records), 0) }
 
-// StartRefusal is Record for an event that anybody at address can repeat. Beyond the budgets it only counts the event.
+// StartRejection is Record for an event that anybody at address can repeat. Beyond the budgets it only counts the event.
 // It does not block, and closes the channel once either has happened.
-func (r *Recorder) StartRefusal(address netip.Addr, record *Record) <-chan struct{} {
+func (r *Recorder) StartRejection(address netip.Addr, record *Record) <-chan struct{} {
 	record.Address = EncodeAddress(address)
 	encoded, done := r.encode([]*Record{record}), make(chan struct{})
-	if !r.takeBytes(address, len(encoded)) || !r.refusalSlots.TryAcquire(1) {
+	if !r.takeBytes(address, len(encoded)) || !r.rejectionSlots.TryAcquire(1) {
 		r.countOmission(address)
 		close(done)
 		return done
 	}
 	go func() {
-		defer r.refusalSlots.Release(1)
+		defer r.rejectionSlots.Release(1)
 		defer close(done)
 		if r.store(encoded, r.getRequestTimeout()) != nil {
 			r.countOmission(address)
@@ -258,7 +258,7 @@ func (r *Recorder) Run(ctx context.Context) {
 
 // Finish waits for the refusals in progress, and spools the counts of the omitted ones. Later refusals are not stored.
 func (r *Recorder) Finish() {
-	_ = r.refusalSlots.Acquire(context.Background(), maxRefusalCount) // The context never ends.
+	_ = r.rejectionSlots.Acquire(context.Background(), maxRejectionCount) // The context never ends.
 	r.summarize()
 }
 

@@ -79,12 +79,12 @@ func TestRecordsOutlastAnOutageOfAllShardsAndARestart(t *testing.T) {
 	})
 }
 
-func TestRefusalsAreBoundedAndCounted(t *testing.T) {
+func TestRejectionsAreBoundedAndCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := &fakeShard{}
 		recorder, stop := startRecorder(t, t.TempDir(), shard)
 		refuse := func(address string) {
-			<-recorder.StartRefusal(netip.MustParseAddr(address), &Record{Kind: KindRequestRefused, NodeDetail: &NodeDetail{Message: strings.Repeat("x", 4000)}})
+			<-recorder.StartRejection(netip.MustParseAddr(address), &Record{Kind: KindRequestRejected, NodeDetail: &NodeDetail{Message: strings.Repeat("x", 4000)}})
 		}
 		const count = 10_000
 		for i := range count {

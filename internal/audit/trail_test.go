@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
@@ -51,8 +51,8 @@ func (f *testTrail) reload() {
 	testutil.RequireNoError(f, f.trail.Load(f.buffer, TrailCertificates))
 }
 
-// drawName returns a name of 1 to 6 labels, some of which end with others.
-func (f *testTrail) drawName() string {
+// sampleName returns a name of 1 to 6 labels, some of which end with others.
+func (f *testTrail) sampleName() string {
 	name := "test"
 	for range f.random.IntN(6) {
 		name = fmt.Sprint(f.random.IntN(12), ".", name)
@@ -68,7 +68,7 @@ func (f *testTrail) appendEntries(count, evidenceSize int) {
 				number := uint64(len(f.records))
 				record := &Record{
 					Kind: Kind(1 + f.random.IntN(3)), Time: 1000 + int64(number), Account: []byte{byte(f.random.IntN(20))},
-					Order: binary.BigEndian.AppendUint64(nil, number/3), Names: []string{f.drawName(), "all.test"},
+					Order: binary.BigEndian.AppendUint64(nil, number/3), Names: []string{f.sampleName(), "all.test"},
 					Methods: MethodSet(f.random.IntN(8)), Address: append(make([]byte, 2+12*f.random.IntN(2)), byte(f.random.IntN(40)), byte(f.random.IntN(4))),
 					Serials: []mtc.Serial{mtc.Serial(1 + number)}, Evidence: make([]byte, evidenceSize),
 				}

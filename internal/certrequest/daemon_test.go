@@ -49,10 +49,10 @@ func isRenewalInfoRequest(request *http.Request) bool {
 }
 
 func TestRunOmitsReplacesIfTheServerCannotTakeIt(t *testing.T) {
-	var status, refusalCount atomic.Int64
+	var status, rejectionCount atomic.Int64
 	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if strings.Contains(peekPayload(request), `"replaces"`) {
-			refusalCount.Add(1)
+			rejectionCount.Add(1)
 			writeProblem(writer, int(status.Load()), acme.Malformed, "no such certificate")
 			return
 		}
@@ -63,7 +63,7 @@ func TestRunOmitsReplacesIfTheServerCannotTakeIt(t *testing.T) {
 	for _, code := range []int64{http.StatusNotFound, http.StatusConflict, http.StatusBadRequest} {
 		status.Store(code)
 		renewed := runAndLoad(t, config)
-		if count := refusalCount.Swap(0); renewed.Leaf.Equal(previous.Leaf) || count != 1 {
+		if count := rejectionCount.Swap(0); renewed.Leaf.Equal(previous.Leaf) || count != 1 {
 			t.Errorf("status %d: %d orders had \"replaces\", expected 1 and then a new certificate", code, count)
 		}
 		previous = renewed

@@ -72,7 +72,7 @@ func TestCertificateWhoseWindowMovedLateIsNotKept(t *testing.T) {
 
 func TestCertificateWithADamagedProofIsReplaced(t *testing.T) { checkRepairOfBlock(t, 1) }
 
-func TestCertificateWithDamagedPropertiesIsReplaced(t *testing.T) { checkRepairOfBlock(t, 0) }
+func TestCertificateWithCorruptPropertiesIsReplaced(t *testing.T) { checkRepairOfBlock(t, 0) }
 
 // checkRepairOfBlock changes the last bit of one PEM block in each certificate file.
 func checkRepairOfBlock(t *testing.T, blockIndex int) {

@@ -142,7 +142,7 @@ func TestRunWithWebroot(t *testing.T) {
 	}
 }
 
-func TestRunSurvivesRefusalsAndLostResponses(t *testing.T) {
+func TestRunSurvivesRejectionsAndLostResponses(t *testing.T) {
 	var requestCount atomic.Int64
 	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if request.Method != http.MethodPost {

@@ -58,10 +58,10 @@ type Clock struct {
 	cancelTimer func()
 	roundCount  int
 	retryDelay  time.Duration
-	// lastAnswerTime is the monotonic time of the last answer of a peer, or of the last change of cause.
-	lastAnswerTime time.Duration
-	hasNotified    bool
-	notifiedCause  error
+	// lastResponseTime is the monotonic time of the last answer of a peer, or of the last change of cause.
+	lastResponseTime time.Duration
+	hasNotified      bool
+	notifiedCause    error
 }
 
 // origin is the reading of a wall clock, in Unix nanoseconds, minus Loop.Monotonic. Only steps and drift change it.
@@ -159,7 +159,7 @@ func (c *Clock) notifyChange() bool {
 	} else if c.hasNotified && err == nil {
 		c.config.Logger.Info("the clock is confirmed", "offset", c.Offset())
 	}
-	c.hasNotified, c.notifiedCause, c.lastAnswerTime = true, cause, c.config.Loop.Monotonic()
+	c.hasNotified, c.notifiedCause, c.lastResponseTime = true, cause, c.config.Loop.Monotonic()
 	if c.config.OnChange != nil {
 		c.config.OnChange(err)
 	}

@@ -34,7 +34,7 @@ type shiftedLoop struct {
 func (l shiftedLoop) Monotonic() time.Duration { return l.Process.Monotonic() + l.node.monotonicOffset }
 
 type cluster struct {
-	*simenv.World
+	*simenv.Environment
 	t                *testing.T
 	nodes            []*node
 	peersAreOptional bool
@@ -42,7 +42,7 @@ type cluster struct {
 
 // newCluster returns stopped nodes, one for each letter of hosts, which names its host.
 func newCluster(t *testing.T, hosts string) *cluster {
-	c := &cluster{World: simenv.NewWorld(1, slog.DiscardHandler), t: t}
+	c := &cluster{Environment: simenv.NewEnvironment(1, slog.DiscardHandler), t: t}
 	t.Cleanup(c.Close)
 	for index, host := range hosts {
 		added := &node{host: string(host)}

@@ -104,7 +104,7 @@ func (c *Clock) evaluateRound() {
 	var median origin
 	if len(current.votes) > 0 {
 		median = findMedian(current.votes)
-		next.offset, c.lastAnswerTime = system-median, c.config.Loop.Monotonic()
+		next.offset, c.lastResponseTime = system-median, c.config.Loop.Monotonic()
 	}
 	switch {
 	case 1+len(supporting) >= majority:
@@ -139,7 +139,7 @@ func (c *Clock) trustsSystemClock(finished *round) bool {
 		return false
 	}
 	return c.config.PeersAreOptional &&
-		(finished.hostCount == 0 || c.config.Loop.Monotonic()-c.lastAnswerTime >= optionalPeerTimeout)
+		(finished.hostCount == 0 || c.config.Loop.Monotonic()-c.lastResponseTime >= optionalPeerTimeout)
 }
 
 func (s *state) adopt(system origin) {

@@ -17,7 +17,7 @@ func loadPublicExample(t *testing.T) *Cluster {
 	return cluster
 }
 
-func TestUnsafePublicCAIsRefusedWithItsRule(t *testing.T) {
+func TestUnsafePublicCAIsRejectedWithItsRule(t *testing.T) {
 	if err := loadPublicExample(t).Check(); err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +59,7 @@ func TestPublicCANeedsAQuorumOfThreeMirrors(t *testing.T) {
 	}
 }
 
-func TestQuorumOnOneHostIsRefused(t *testing.T) {
+func TestQuorumOnOneHostIsRejected(t *testing.T) {
 	for hosts, isAccepted := range map[string]bool{
 		"a a a": false, "a b A": false, "[2001:db8::1] [2001:db8:0::1] b": false, "a a a b c": false,
 		"a a b b c": true, "127.0.0.1 127.0.0.1 127.0.0.1": true, "localhost localhost localhost": true,

@@ -189,10 +189,10 @@ func (c *Connection) Reset() {
 	_ = c.Abort()
 }
 
-// BlockNetwork charges the connection to its network as if Accept had refused it; see Listener.DropRefusedNetworks.
+// BlockNetwork charges the connection to its network as if Accept had refused it; see Listener.DropRejectedNetworks.
 func (c *Connection) BlockNetwork() {
 	if filter := c.listener.filter; filter != nil {
-		filter.chargeRefusal(GetAddress(c), time.Now())
+		filter.chargeRejection(GetAddress(c), time.Now())
 	}
 }
 

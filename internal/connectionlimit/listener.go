@@ -53,8 +53,8 @@ func newPool(capacity, smallSize int64) *admission.Pool[*Connection] {
 // Listener is a net.Listener whose connections have the type *Connection.
 type Listener struct {
 	net.Listener
-	gate   *admission.Gate // may be nil
-	filter *synFilter      // may be nil
+	gate   *admission.Controller // may be nil
+	filter *synFilter            // may be nil
 	// protectedNetworks has the key Client.Network of each connection that was protected.
 	protectedNetworks sync.Map
 	isPreemptive      bool
@@ -80,7 +80,7 @@ func NewListener(inner net.Listener, capacity int) *Listener {
 // NewPreemptiveListener is NewListener for a server of large responses that are cheap to request again. At the limit
 // a new connection evicts even a busy one of an equal holder, so that a client can send the request that earns it
 // Protect. gate, if not nil, serves Connection.AdmitRequest.
-func NewPreemptiveListener(inner net.Listener, capacity int, gate *admission.Gate) *Listener {
+func NewPreemptiveListener(inner net.Listener, capacity int, gate *admission.Controller) *Listener {
 	listener := NewListener(inner, capacity)
 	listener.isPreemptive, listener.gate = true, gate
 	return listener
@@ -89,10 +89,10 @@ func NewPreemptiveListener(inner net.Listener, capacity int, gate *admission.Gat
 // SetMemorySize replaces MaxMemorySize for the connections that are not protected. Call it before Accept.
 func (l *Listener) SetMemorySize(size int64) { l.public.memory = newPool(size, smallMemorySize) }
 
-// DropRefusedNetworks makes the kernel ignore the connection attempts of a network for a moment after Accept has refused
+// DropRejectedNetworks makes the kernel ignore the connection attempts of a network for a moment after Accept has refused
 // one. tcp is the listener that the inner one wraps. Behind the PROXY protocol, which hides networks from the kernel,
 // it has no effect. Call it before Accept.
-func (l *Listener) DropRefusedNetworks(tcp net.Listener) {
+func (l *Listener) DropRejectedNetworks(tcp net.Listener) {
 	if direct, ok := tcp.(syscall.Conn); ok {
 		socket, _ := direct.SyscallConn() // It fails only for a nil listener.
 		l.filter = newSYNFilter(socket)
@@ -117,7 +117,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		accepted.Close()
 		if l.filter != nil {
-			l.filter.chargeRefusal(address, time.Now())
+			l.filter.chargeRejection(address, time.Now())
 		}
 	}
 }
@@ -209,8 +209,8 @@ func (l *Listener) CountConnections() int {
 	return len(l.members)
 }
 
-// HoldsMemory reports whether any bytes count against a memory limit.
-func (l *Listener) HoldsMemory() bool {
+// ReservesMemory reports whether any bytes count against a memory limit.
+func (l *Listener) ReservesMemory() bool {
 	var client admission.Client
 	return l.public.memory.GetUsage(client).LargestSize > 0 || l.protected.memory.GetUsage(client).LargestSize > 0
 }

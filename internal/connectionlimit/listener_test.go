@@ -120,7 +120,7 @@ func requireOpenCount(t *testing.T, connections []*Connection, expected int) {
 	}
 }
 
-func TestLargestHolderLosesBusyConnectionsAndGetsNoMore(t *testing.T) {
+func TestLargestConsumerLosesBusyConnectionsAndGetsNoMore(t *testing.T) {
 	const capacity = 40
 	listener := NewListener(listenOnLoopback(t), capacity)
 	largest := acceptBusy(t, listener, "127.0.0.2", capacity)
@@ -158,7 +158,7 @@ func TestManyAddressesDoNotDisplaceANewClientWithSeveralConnections(t *testing.T
 	}
 }
 
-func TestLargestHolderOfMemoryIsEvictedUnlessProtected(t *testing.T) {
+func TestLargestConsumerOfMemoryIsEvictedUnlessProtected(t *testing.T) {
 	listener := NewPreemptiveListener(listenOnLoopback(t), 10, nil)
 	protected, largest, other := acceptBusy(t, listener, "127.0.0.2", 1), acceptBusy(t, listener, "127.0.0.2", 2), acceptBusy(t, listener, "127.0.0.3", 1)
 	testutil.RequireNoError(t, protected[0].AddMemory(MaxMemorySize))
@@ -172,8 +172,8 @@ func TestLargestHolderOfMemoryIsEvictedUnlessProtected(t *testing.T) {
 	}
 }
 
-func TestAddressOfAProtectedConnectionDoesNotWaitForTheGate(t *testing.T) {
-	gate := admission.NewGate(1) // Without ticks, it resumes no waiter.
+func TestAddressOfAProtectedConnectionDoesNotWaitForTheAdmissionController(t *testing.T) {
+	gate := admission.NewController(1) // Without ticks, it resumes no waiter.
 	listener := NewPreemptiveListener(listenOnLoopback(t), 100, gate)
 	uploader, other := acceptBusy(t, listener, "127.0.0.2", 2), acceptBusy(t, listener, "127.0.0.3", 1)[0]
 	uploader[0].Protect()
@@ -203,8 +203,8 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheGate(t *testing.T) {
 	})
 }
 
-func TestEvictionEndsTheWaitForTheGate(t *testing.T) {
-	gate := admission.NewGate(1) // Without ticks, it resumes no waiter.
+func TestEvictionEndsTheWaitForTheAdmissionController(t *testing.T) {
+	gate := admission.NewController(1) // Without ticks, it resumes no waiter.
 	gate.Wait(&admission.Work{Cost: time.Hour})
 	listener := NewPreemptiveListener(listenOnLoopback(t), 100, gate)
 	_, accepted := acceptPair(t, listener)
@@ -228,7 +228,7 @@ func TestEvictionEndsTheWaitForTheGate(t *testing.T) {
 
 // Otherwise the public would be exempt from the gate behind a proxy that hides addresses. A mirror has listen.uploads for that case.
 func TestProtectedAddressIsPreferredOnlyWithFewConnections(t *testing.T) {
-	listener := NewPreemptiveListener(listenOnLoopback(t), 100, admission.NewGate(1))
+	listener := NewPreemptiveListener(listenOnLoopback(t), 100, admission.NewController(1))
 	uploader := acceptBusy(t, listener, "127.0.0.2", 1)[0]
 	uploader.Protect()
 	if !listener.isPreferred(uploader.Client) {

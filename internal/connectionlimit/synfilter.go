@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// Each refused connection blocks its network for blockTimePerRefusal times the number of blocked networks, which
+	// Each refused connection blocks its network for blockTimePerRejection times the number of blocked networks, which
 	// keeps the refusals of all of them near 1,000 per second.
-	blockTimePerRefusal, maxBlockTime = time.Millisecond, 2 * time.Second
+	blockTimePerRejection, maxBlockTime = time.Millisecond, 2 * time.Second
 	// maxBlockedCount keeps the program within the default net.core.optmem_max of older kernels, 20 KiB.
 	maxBlockedCount = 128
 	// filterInterval separates updates of the program, which the kernel compiles.
@@ -40,8 +40,8 @@ func newSYNFilter(socket syscall.RawConn) *synFilter {
 	return &synFilter{socket: socket, blockedUntil: make(map[netip.Prefix]time.Time)}
 }
 
-// chargeRefusal blocks the network of address, or prolongs its block.
-func (f *synFilter) chargeRefusal(address netip.Addr, now time.Time) {
+// chargeRejection blocks the network of address, or prolongs its block.
+func (f *synFilter) chargeRejection(address netip.Addr, now time.Time) {
 	network := admission.GetNetwork(address)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -55,7 +55,7 @@ func (f *synFilter) chargeRefusal(address netip.Addr, now time.Time) {
 	}
 	f.hasChanged = f.hasChanged || !isBlocked
 	// The block starts at the next update.
-	blockTime := max(end.Sub(now), filterInterval) + blockTimePerRefusal*time.Duration(max(len(f.blockedUntil), 1))
+	blockTime := max(end.Sub(now), filterInterval) + blockTimePerRejection*time.Duration(max(len(f.blockedUntil), 1))
 	f.blockedUntil[network] = now.Add(min(blockTime, maxBlockTime))
 }
 

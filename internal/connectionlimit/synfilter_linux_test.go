@@ -61,12 +61,12 @@ func TestFilterDropsOnlyConnectionAttemptsOfListedNetworks(t *testing.T) {
 	}
 }
 
-func TestRefusedNetworkIsBlockedUntilItsRefusalsArePaid(t *testing.T) {
+func TestRejectedNetworkIsBlockedUntilItsRejectionsArePaid(t *testing.T) {
 	const capacity, source = 40, "127.0.0.2"
 	inner := testutil.Must(socketloop.NewListener(testutil.Must(exclusive.Listen("127.0.0.1:0")), socketloop.ListenerOptions{})) // as in a frontend
 	listener := NewListener(inner, capacity)
 	defer listener.Close()
-	listener.DropRefusedNetworks(inner)
+	listener.DropRejectedNetworks(inner)
 	acceptBusy(t, listener, source, capacity)
 	accepted := make(chan net.Conn, 1)
 	go func() {
@@ -94,7 +94,7 @@ func TestNoFilterIsAttachedBehindTheProxyProtocol(t *testing.T) {
 	inner := testutil.Must(socketloop.NewListener(NewProxyListener(listenOnLoopback(t), proxies, slog.New(slog.DiscardHandler)), socketloop.ListenerOptions{}))
 	listener := NewListener(inner, 1)
 	defer listener.Close()
-	if listener.DropRefusedNetworks(inner); listener.filter != nil {
+	if listener.DropRejectedNetworks(inner); listener.filter != nil {
 		t.Error("the listener has a filter, expected none")
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"sync"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/durablefile"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/mtc"
 )

@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/testdns"
 )
 

@@ -10,7 +10,7 @@ import (
 func TestCreateDirectoryIsDurableAfterAFailedAttempt(t *testing.T) {
 	const path = "/first/second/third"
 	for failingSync := range 4 {
-		machine := simenv.NewWorld(1, nil).AddMachine("machine", "", func(*simenv.Process) func() { return nil })
+		machine := simenv.NewEnvironment(1, nil).AddMachine("machine", "", func(*simenv.Process) func() { return nil })
 		machine.Start()
 		syncCount := 0
 		machine.Disk.Intercept = func(simenv.Operation, string) (func(), error) {

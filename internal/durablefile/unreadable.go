@@ -24,9 +24,9 @@ func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, errLinuxNeedsCleaning)
 }
 
-// ReadDamaged returns the contents of a file with checksums, in which each unreadable block is zeros.
-func ReadDamaged(fileSystem vfs.FS, path string) ([]byte, error) {
-	source, err := OpenDamaged(fileSystem, path)
+// ReadCorrupt returns the contents of a file with checksums, in which each unreadable block is zeros.
+func ReadCorrupt(fileSystem vfs.FS, path string) ([]byte, error) {
+	source, err := OpenCorrupt(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func ReadDamaged(fileSystem vfs.FS, path string) ([]byte, error) {
 // ReplaceUnreadable durably replaces a file that has unreadable blocks by a copy in which they are zeros,
 // because a write to such a block can fail too. A crash leaves either file. A missing file is no error.
 func ReplaceUnreadable(fileSystem vfs.FS, path string) error {
-	hasUnreadable, err := copyDamaged(io.Discard, fileSystem, path)
+	hasUnreadable, err := copyCorrupt(io.Discard, fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil || !hasUnreadable {
@@ -53,7 +53,7 @@ func ReplaceByCopy(fileSystem vfs.FS, path string) error {
 	if err != nil {
 		return err
 	}
-	_, err = copyDamaged(file, fileSystem, path)
+	_, err = copyCorrupt(file, fileSystem, path)
 	if err = errors.Join(err, file.Sync(), file.Close(), fileSystem.RemoveAll(path+unreadableSuffix)); err != nil {
 		return err
 	}
@@ -64,8 +64,8 @@ func ReplaceByCopy(fileSystem vfs.FS, path string) error {
 	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
-func copyDamaged(destination io.Writer, fileSystem vfs.FS, path string) (hasUnreadable bool, err error) {
-	source, err := OpenDamaged(fileSystem, path)
+func copyCorrupt(destination io.Writer, fileSystem vfs.FS, path string) (hasUnreadable bool, err error) {
+	source, err := OpenCorrupt(fileSystem, path)
 	if err != nil {
 		return false, err
 	}
@@ -73,8 +73,8 @@ func copyDamaged(destination io.Writer, fileSystem vfs.FS, path string) (hasUnre
 	return source.hasUnreadable, errors.Join(err, source.Close())
 }
 
-// DamagedReader reads a file from its start, and each unreadable block as zeros.
-type DamagedReader struct {
+// CorruptReader reads a file from its start, and each unreadable block as zeros.
+type CorruptReader struct {
 	Size int64
 
 	file          vfs.File
@@ -82,8 +82,8 @@ type DamagedReader struct {
 	hasUnreadable bool // from then on, each read is of one block
 }
 
-// OpenDamaged opens a file that may have unreadable blocks.
-func OpenDamaged(fileSystem vfs.FS, path string) (*DamagedReader, error) {
+// OpenCorrupt opens a file that may have unreadable blocks.
+func OpenCorrupt(fileSystem vfs.FS, path string) (*CorruptReader, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
@@ -92,10 +92,10 @@ func OpenDamaged(fileSystem vfs.FS, path string) (*DamagedReader, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &DamagedReader{Size: info.Size(), file: file}, nil
+	return &CorruptReader{Size: info.Size(), file: file}, nil
 }
 
-func (r *DamagedReader) Read(buffer []byte) (count int, err error) {
+func (r *CorruptReader) Read(buffer []byte) (count int, err error) {
 	if r.offset >= r.Size {
 		return 0, io.EOF
 	}
@@ -115,7 +115,7 @@ func (r *DamagedReader) Read(buffer []byte) (count int, err error) {
 }
 
 // Close releases the file.
-func (r *DamagedReader) Close() error { return r.file.Close() }
+func (r *CorruptReader) Close() error { return r.file.Close() }
 
 // IsDiskFull reports whether err means that the file system or a quota has no space left.
 func IsDiskFull(err error) bool {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 

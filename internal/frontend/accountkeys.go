@@ -13,8 +13,8 @@ import (
 	"sync"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 

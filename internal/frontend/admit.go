@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/profile"
-	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // Estimates of CPU time (journal/admission-control.md). The connection pays for the bytes of a request.
@@ -44,8 +44,8 @@ const (
 	classLandmark // is postponed instead of refused
 )
 
-// Gate returns the gate at which the frontend's connections pay for handshakes and input.
-func (f *Frontend) Gate() *admission.Gate { return f.gate }
+// Controller returns the gate at which the frontend's connections pay for handshakes and input.
+func (f *Frontend) Controller() *admission.Controller { return f.gate }
 
 // describeWork sets e.work. It precedes the signature check, so that a refusal is cheap. message is nil in a GET request.
 func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Message) {

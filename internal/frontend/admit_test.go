@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
-	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 func TestClientChoosesNeitherItsIdentityNorItsCost(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -26,12 +26,12 @@ const (
 	auditTimeout                              = 10 * time.Second
 )
 
-// recordRefusal records a POST request that the client is to blame for. A stale nonce is part of the protocol.
-func (f *Frontend) recordRefusal(e *exchange, problem *acme.Problem) {
+// recordRejection records a POST request that the client is to blame for. A stale nonce is part of the protocol.
+func (f *Frontend) recordRejection(e *exchange, problem *acme.Problem) {
 	if e.Method != http.MethodPost || problem.Status >= http.StatusInternalServerError || problem.Type == acme.BadNonce {
 		return
 	}
-	record := e.newAuditRecord(audit.KindRequestRefused)
+	record := e.newAuditRecord(audit.KindRequestRejected)
 	record.Problem, record.NodeDetail.Message = problem, audit.Truncate(string(e.payload), maxRecordedPayloadSize)
 	if orderText, _, _ := strings.Cut(e.resource, "/"); record.Order == nil {
 		if id, ok := shardapi.ParseOrderID(orderText); ok {
@@ -39,7 +39,7 @@ func (f *Frontend) recordRefusal(e *exchange, problem *acme.Problem) {
 		}
 	}
 	// The goroutine of a malformed request may have a deep stack from parsing it, and must not keep that while it waits.
-	if stored := f.config.Recorder.StartRefusal(e.Address, record); e.isVerified && problem.Type != acme.Malformed {
+	if stored := f.config.Recorder.StartRejection(e.Address, record); e.isVerified && problem.Type != acme.Malformed {
 		select {
 		case <-stored:
 		case <-time.After(e.getTimeout()):
@@ -92,7 +92,7 @@ func (f *Frontend) recordUndecided(
 	evidence []byte, problem *acme.Problem,
 ) {
 	if evidence != nil {
-		f.config.Recorder.StartRefusal(address, &audit.Record{
+		f.config.Recorder.StartRejection(address, &audit.Record{
 			Kind: kind, Account: order.Account[:], Order: order.ID[:], Names: audit.AppendNames(nil, identifiers...),
 			Methods: audit.NewMethodSet(method), Evidence: evidence, Problem: problem,
 		})

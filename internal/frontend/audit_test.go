@@ -19,10 +19,10 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -71,7 +71,7 @@ func (f *auditFixture) post(account *acmeclient.Account, url, payload string, ex
 	}
 }
 
-func TestRefusalNamesOnlyAnAccountThatSignedIt(t *testing.T) {
+func TestRejectionNamesOnlyAnAccountThatSignedIt(t *testing.T) {
 	f := newAuditFixture(t)
 	payload := `{"identifiers":[{"type":"dns","value":"a.invalid"}],"padding":"` + strings.Repeat("x", 50_000) + `"}`
 	f.post(f.impostor, testBaseURL+pathNewOrder, payload, http.StatusBadRequest)

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/frontend/nonce"
-	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // redeemTimeout bounds the wait for the frontend that issued a nonce. A client answers badNonce

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 // While the sequencer or the mirrors are unavailable, orders are still validated and finalized, and their entries wait in
@@ -141,7 +141,7 @@ func (f *Frontend) checkIssuer(settings *activeSettings, order *shardapi.Order) 
 	return err
 }
 
-// rejectForFullBacklog allocates nothing, like refuseOverloaded.
+// rejectForFullBacklog allocates nothing, like rejectOverloaded.
 func (f *Frontend) rejectForFullBacklog(e *exchange) {
 	e.response.Status, e.response.ContentType, e.response.Body = http.StatusServiceUnavailable, acme.MediaTypeProblem, f.fullBacklogBody
 	e.response.RetryAfterSeconds = minFullBacklogSeconds + rand.IntN(maxFullBacklogSeconds-minFullBacklogSeconds+1)

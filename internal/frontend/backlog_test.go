@@ -14,9 +14,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -29,14 +29,14 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 	var shards []rpc.Caller
 	for _, backlog := range backlogs {
 		mux := rpc.NewMux()
-		answerWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
+		respondWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
 			backlog := backlog
 			if frontend := started.Load(); frontend != nil && frontend.heldPollCount.Load() > heldCount {
 				backlog.StallTime = 0
 			}
 			return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))}, Backlogs: []shardapi.Backlog{backlog}}
 		})
-		answerWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
+		respondWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
 			state := &shardapi.OrderState{Order: shardapi.Order{ID: r.ID}, Finalization: shardapi.Finalization{Stage: shardapi.FinalizationSequenced}}
 			if r.WaitMilliseconds > 0 {
 				state.Serial = mtc.NewSerial(1, 0)
@@ -105,7 +105,7 @@ func TestPostponedPollsAreSpreadOverAPeriodThatGrowsWithTheStall(t *testing.T) {
 	}
 }
 
-func TestOrderEndsWithTheStallWhileFewPollsAreHeld(t *testing.T) {
+func TestOrderEndsWithTheStallWhileFewPollsAreDelayed(t *testing.T) {
 	t.Parallel()
 	for stallTime, heldCount := range map[time.Duration]int64{3 * time.Second: manyPolls, 12 * time.Second: 2000, time.Hour: 200} {
 		_, post := startBacklogFrontend(t, heldCount, shardapi.Backlog{StallTime: stallTime})
@@ -115,7 +115,7 @@ func TestOrderEndsWithTheStallWhileFewPollsAreHeld(t *testing.T) {
 	}
 }
 
-func TestPollIsHeldWithoutTheShardWhileItsBacklogStalls(t *testing.T) {
+func TestPollIsDelayedWithoutTheShardWhileItsBacklogStalls(t *testing.T) {
 	t.Parallel()
 	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
 	frontend.heldPollCount.Store(0) // The stall does not end.
@@ -125,7 +125,7 @@ func TestPollIsHeldWithoutTheShardWhileItsBacklogStalls(t *testing.T) {
 	}
 }
 
-func TestPollIsHeldBeforeItsRetryAfter(t *testing.T) {
+func TestPollIsDelayedBeforeItsRetryAfter(t *testing.T) {
 	t.Parallel()
 	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
 	id := shardapi.NewOrderID(0, time.Now())

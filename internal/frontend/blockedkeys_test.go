@@ -18,9 +18,9 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -29,7 +29,7 @@ import (
 // The reader lists delayedKeys only for a request that names their event.
 func newFakeLog(delayedKeys ...mtc.Hash) rpc.Caller {
 	mux := rpc.NewMux()
-	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) sequencerapi.Head { return sequencerapi.Head{NextEvent: 1} })
+	respondWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) sequencerapi.Head { return sequencerapi.Head{NextEvent: 1} })
 	readerapi.ListBlockedKeys.Handle(mux, func(request *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
 		switch {
 		case request.Wait:
@@ -91,7 +91,7 @@ func waitForOutdatedKeys(t *testing.T, frontend *Frontend) {
 	})
 }
 
-func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
+func TestFrontendWithStaleBlockedKeysRejectsChanges(t *testing.T) {
 	frontend, _, post := startAccountFrontend(t, "")
 	replaceLogCallers(frontend, newOutdatedReader(), unavailableCaller{})
 	waitForOutdatedKeys(t, frontend)
@@ -125,14 +125,14 @@ func TestRevocationByAnAccountReadsBlockedKeysLinearizably(t *testing.T) {
 
 func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 	mux, isShardCalled := rpc.NewMux(), false
-	answerWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
+	respondWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
 		status.Location.Found = true
 		return status
 	})
 	readerapi.GetEntry.Handle(mux, func(_ *readerapi.EntryRequest, reply func(*readerapi.EntryReport, error)) {
 		reply(nil, rpc.ErrRejected)
 	})
-	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) (reply shardapi.IssuanceReply) {
+	respondWith(mux, shardapi.GetIssuance, func(*shardapi.Position) (reply shardapi.IssuanceReply) {
 		isShardCalled = true
 		return reply
 	})
@@ -227,7 +227,7 @@ func TestOrderWaitsForTheConfirmationOfBlockedKeysAfterAnOutage(t *testing.T) {
 	testutil.RequireNoError(t, node.finalize(owner, node.prepareOrder(owner, "a.test"), generateKey()))
 }
 
-func TestKeyThatIsBlockedWhileItsRequestWaitsIsRefused(t *testing.T) {
+func TestKeyThatIsBlockedWhileItsRequestWaitsIsRejected(t *testing.T) {
 	for _, resource := range []string{"order", "authorization"} {
 		t.Run(resource, func(t *testing.T) {
 			node, _ := startNodes(t, 1)
@@ -257,8 +257,8 @@ func newKeyListReader(events ...mtc.Hash) *keyListReader {
 	mux := rpc.NewMux()
 	r := &keyListReader{Caller: rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}
 	r.events.Store(&events)
-	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
-	answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
+	respondWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
+	respondWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
 		time.Sleep(10 * time.Millisecond)
 		if count := r.requestCount.Add(1); r.isBlocking.Load() {
 			r.events.Store(new(slices.Concat(*r.events.Load(), []mtc.Hash{sha256.Sum256(fmt.Append(nil, count))})))
@@ -285,7 +285,7 @@ func (r *keyListReader) waitForRequests(t *testing.T) {
 	})
 }
 
-func TestKeyThatIsBlockedAtAReusedPositionIsRefused(t *testing.T) {
+func TestKeyThatIsBlockedAtAReusedPositionIsRejected(t *testing.T) {
 	lostKey := mtc.Hash{1}
 	for name, laterEvents := range map[string][]mtc.Hash{
 		"shorter history": nil, "other key at the cursor": {{}, {2}, {3}}, "same key at a later position": {{}, {}, lostKey},

@@ -28,7 +28,7 @@ type exchange struct {
 	*httpsserver.Request
 	response  *httpsserver.Response
 	startTime time.Time
-	gate      *admission.Gate
+	gate      *admission.Controller
 
 	// The router and the authentication set these fields.
 	resource string // the path after the endpoint's name and a slash
@@ -96,12 +96,12 @@ func newNotFound(object string) *acme.Problem {
 	return acme.NewProblem(acme.Malformed, "%s not found", object).WithStatus(http.StatusNotFound)
 }
 
-// drawRetryAfterSeconds spreads Retry-After, so that refused clients do not return together.
-func drawRetryAfterSeconds() int { return 2 + rand.IntN(4) }
+// sampleRetryAfterSeconds spreads Retry-After, so that refused clients do not return together.
+func sampleRetryAfterSeconds() int { return 2 + rand.IntN(4) }
 
 func newUnavailable(detail string) *acme.Problem {
 	problem := acme.NewProblem(acme.ServerInternal, "%s; retry later", detail).WithStatus(http.StatusServiceUnavailable)
-	problem.RetryAfterSeconds = drawRetryAfterSeconds()
+	problem.RetryAfterSeconds = sampleRetryAfterSeconds()
 	return problem
 }
 

@@ -8,11 +8,11 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
-	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -21,15 +21,15 @@ import (
 func withStatus(change func(*readerapi.SerialStatus)) func(*Settings) {
 	return func(settings *Settings) {
 		log, mux := settings.CAs[0].Readers, rpc.NewMux()
-		answerWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
+		respondWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
 			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
 		})
-		answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
+		respondWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
 			status := testutil.Must(readerapi.GetStatus.Call(log, request, responseTimeout))
 			change(status)
 			return *status
 		})
-		answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
+		respondWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
 			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, responseTimeout))
 		})
 		settings.CAs[0].Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
@@ -322,10 +322,10 @@ func TestRenewalOfAnOrderThatWasPlacedByAccountIsNotCharged(t *testing.T) {
 		name = node.findName(fmt.Sprint("a", i, "-"), 0)
 	}
 	upgraded := rpc.NewMux()
-	answerWith(upgraded, shardapi.GetAccount, func(*shardapi.AccountRequest) shardapi.AccountReply {
+	respondWith(upgraded, shardapi.GetAccount, func(*shardapi.AccountRequest) shardapi.AccountReply {
 		return shardapi.AccountReply{HasOrdersPlacedByAccount: true}
 	})
-	answerWith(upgraded, shardapi.GetControl, func(request *shardapi.ControlRequest) (reply shardapi.ControlReply) {
+	respondWith(upgraded, shardapi.GetControl, func(request *shardapi.ControlRequest) (reply shardapi.ControlReply) {
 		if request.Identifiers[0].Value == name {
 			reply.Precedent = shardapi.PrecedentSameAccount
 		}

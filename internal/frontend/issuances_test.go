@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -23,14 +23,14 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 	}
 	stored := buildEntry()
 	logged := [][]byte{stored, buildEntry(), mtc.NullEntry()}
-	answerWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
+	respondWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
 		status.Location.Found = true
 		return status
 	})
-	answerWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
+	respondWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
 		return readerapi.EntryReport{Entry: logged[request.Serial.Index()]}
 	})
-	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {
+	respondWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {
 		return shardapi.IssuanceReply{Issuance: &shardapi.Issuance{Entry: stored}}
 	})
 	for index := range logged {
@@ -47,7 +47,7 @@ func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
 	frontend := newTestFrontend(t, caller)
 	replaceLogCallers(frontend, caller, unavailableCaller{})
 	entry := testutil.Must(frontend.settings.Load().Policy.BuildEntry("", newOrderRequest("a.test").Identifiers, encodeKey(generateKey()), time.Now()))
-	answerWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
+	respondWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
 		status.Location.Found = true
 		return status
 	})
@@ -58,7 +58,7 @@ func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
 			reply(&readerapi.EntryReport{Entry: entry}, nil)
 		}
 	})
-	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {
+	respondWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {
 		return shardapi.IssuanceReply{Issuance: &shardapi.Issuance{Entry: entry}, IsUnverified: true}
 	})
 	for index, isPruned := range []bool{true, false} {

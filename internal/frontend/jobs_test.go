@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -73,7 +73,7 @@ func TestHangingSitesDelayOnlyTheirOwnOrders(t *testing.T) {
 	check("a challenge from another address", other.post(t, pathChallenge+newOrderPath()+"/0/dns-01", "{}"), http.StatusOK, `"valid"`)
 }
 
-func TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheHold(t *testing.T) {
+func TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheLongPoll(t *testing.T) {
 	node, _ := startNodes(t, 1)
 	validator := hangingValidator{started: make(chan struct{}, 1), release: make(chan struct{})}
 	defer close(validator.release)

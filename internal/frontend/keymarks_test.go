@@ -9,9 +9,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -27,10 +27,10 @@ func (n *testNode) generateKeyOnShard(shard uint16) *ecdsa.PrivateKey {
 	}
 }
 
-// silentCaller is a node that has stopped responding.
-type silentCaller struct{}
+// unresponsiveCaller is a node that has stopped responding.
+type unresponsiveCaller struct{}
 
-func (silentCaller) Send(_ uint16, _ []byte, timeout time.Duration, done func([]byte, error)) {
+func (unresponsiveCaller) Send(_ uint16, _ []byte, timeout time.Duration, done func([]byte, error)) {
 	time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnavailable) })
 }
 
@@ -67,7 +67,7 @@ func (n *testNode) prepareRenewal() (*acmeclient.Account, *acmeclient.Order) {
 }
 
 func TestFinalizationDoesNotNeedTheShardOfItsKey(t *testing.T) {
-	for name, dead := range map[string]rpc.Caller{"refusing": unavailableCaller{}, "silent": silentCaller{}} {
+	for name, dead := range map[string]rpc.Caller{"refusing": unavailableCaller{}, "silent": unresponsiveCaller{}} {
 		t.Run(name, func(t *testing.T) {
 			node, _ := startNodes(t, 3)
 			owner, order := node.prepareRenewal()

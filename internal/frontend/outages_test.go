@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -100,7 +100,7 @@ func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	kept := node.findName("z", 0)
 	old := node.obtain(owner, kept)
 	mux := rpc.NewMux() // The shard answers only probes, so it never counts as down.
-	answerWith(mux, shardapi.GetAccount, func(*shardapi.AccountRequest) (reply shardapi.AccountReply) { return reply })
+	respondWith(mux, shardapi.GetAccount, func(*shardapi.AccountRequest) (reply shardapi.AccountReply) { return reply })
 	node.setSecondShard(rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
 	checkProblem(t, node.postOrder(owner, newReplacement(old, node.findName("a", 1), kept)), acme.ServerInternal)
 	node.createOrder(owner, newReplacement(old, kept))

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/validation"
 )
 

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/routing"
 )
 
 // optionalShardTimeout bounds the wait for a shard without which a request can continue.

@@ -9,9 +9,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -164,7 +164,7 @@ func TestNewOrdersAvoidOrRelayAroundAnUnreachableShard(t *testing.T) {
 	}
 }
 
-func TestCountsHoldAfterAShardIsAdded(t *testing.T) {
+func TestCountsPersistAfterAShardIsAdded(t *testing.T) {
 	node, _ := startNodes(t, 2, func(settings *Settings) {
 		settings.AccountShardCount, settings.OrderShardCount = 1, 1
 		settings.Limits.CertificatesPerNameSet = quota.Limit{Count: 2, PeriodHours: 24}

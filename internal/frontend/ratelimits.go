@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/quota"
 )
 
 const (
@@ -48,7 +48,7 @@ func (f *Frontend) reserveValidation(e *exchange, order *shardapi.Order, id shar
 }
 
 // exemptsRenewals reports whether a precedent could lift refusal.
-func exemptsRenewals(refusal *quota.Refusal) bool {
+func exemptsRenewals(refusal *quota.Rejection) bool {
 	return refusal.Kind == quota.OrdersPerAccount || refusal.Kind == quota.CertificatesPerDomain
 }
 
@@ -64,7 +64,7 @@ func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, re
 		replaced.exemption = shardapi.ExemptionNone
 	}
 	if err == nil {
-		reply, err = f.storeOrderWithAttempts(e, order, replaced, attempt.ListOwnDemands())
+		reply, err = f.storeOrderWithAttempts(e, order, replaced, attempt.ListOwnQuotaRequests())
 	}
 	if err != nil && !errors.Is(err, errOrderMayBeStored) {
 		attempt.Refund()
@@ -74,7 +74,7 @@ func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, re
 
 // storeOrderWithAttempts takes OrderLimits.ReplacementAttempts. The shard of order is asked first, and stores a renewal at once.
 // Only for another order does the frontend search for a precedent elsewhere, and apply the demands on other shards.
-func (f *Frontend) storeOrderWithAttempts(e *exchange, order *shardapi.Order, replaced replacedCertificate, attempts []shardapi.Demand) (*shardapi.OrderReply, error) {
+func (f *Frontend) storeOrderWithAttempts(e *exchange, order *shardapi.Order, replaced replacedCertificate, attempts []shardapi.QuotaRequest) (*shardapi.OrderReply, error) {
 	precedent, hasAskedAll := shardapi.PrecedentNone, false
 	formerShards := f.listFormerShards(order, f.settings.Load())
 	for {
@@ -103,7 +103,7 @@ func (f *Frontend) storeOrderWithAttempts(e *exchange, order *shardapi.Order, re
 // attemptOrder returns the stored order, a refusal or an error. It refunds event unless the order may have been stored without an exemption.
 func (f *Frontend) attemptOrder(
 	e *exchange, event *quota.Event, request *shardapi.CreateOrderRequest, replaced replacedCertificate, formerShards []uint16,
-) (*shardapi.OrderReply, *quota.Refusal, error) {
+) (*shardapi.OrderReply, *quota.Rejection, error) {
 	limits := request.Limits
 	limits.RequiresPrecedent = len(formerShards) > 0
 	for {
@@ -119,9 +119,9 @@ func (f *Frontend) attemptOrder(
 				event.Refund()
 			}
 			return reply, nil, nil
-		case reply.Denial.Refusal != nil:
+		case reply.Denial.Rejection != nil:
 			event.Refund()
-			return nil, event.DescribeRefusal(reply.Denial.Refusal), nil
+			return nil, event.DescribeRejection(reply.Denial.Rejection), nil
 		}
 		exemption := reply.Denial.Exemption
 		if limits.RequiresPrecedent && !reply.Denial.HasPrecedent {
@@ -139,7 +139,7 @@ func (f *Frontend) attemptOrder(
 }
 
 // commitFunc sends the entry of an order with charges and the exemption that it uses. isCounted is false only if that entry is certainly not stored.
-type commitFunc func(charges []shardapi.Demand, exemption shardapi.Exemption) (reply *shardapi.OrderReply, isCounted bool, err error)
+type commitFunc func(charges []shardapi.QuotaRequest, exemption shardapi.Exemption) (reply *shardapi.OrderReply, isCounted bool, err error)
 
 // commitWithinLimits calls commit unless a rate limit rejects the certificate of order, which may have been created long before
 // that limit was reached. Before it reports a refusal, it looks for an exemption that has arisen since.
@@ -159,14 +159,14 @@ func (f *Frontend) commitWithinLimits(e *exchange, order *shardapi.Order, commit
 		event := f.limiter.NewCertificate(order, e.account.url, exemption, order.IsDiverted && !hasSearched)
 		refusal, err := event.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
 		if refusal == nil && err == nil {
-			reply, isCounted, err := commit(event.ListOwnDemands(), exemption)
+			reply, isCounted, err := commit(event.ListOwnQuotaRequests(), exemption)
 			if !isCounted {
 				event.Refund()
 			}
 			if err != nil || reply.Denial == nil {
 				return reply, err
 			}
-			refusal = event.DescribeRefusal(reply.Denial.Refusal)
+			refusal = event.DescribeRejection(reply.Denial.Rejection)
 		}
 		event.Refund()
 		switch {
@@ -189,7 +189,7 @@ func (f *Frontend) commitWithinLimits(e *exchange, order *shardapi.Order, commit
 }
 
 // findLateExemption returns the exemption that order has now, if that lifts refusal.
-func (f *Frontend) findLateExemption(e *exchange, order *shardapi.Order, refusal *quota.Refusal) (shardapi.Exemption, error) {
+func (f *Frontend) findLateExemption(e *exchange, order *shardapi.Order, refusal *quota.Rejection) (shardapi.Exemption, error) {
 	if order.Exemption >= shardapi.ExemptionRevocation {
 		return order.Exemption, nil
 	}

@@ -9,9 +9,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -89,7 +89,7 @@ func TestConcurrentRequestsDoNotPassALimit(t *testing.T) {
 	}
 }
 
-func TestChallengeIsProcessingWhileOthersHoldItsAllowance(t *testing.T) {
+func TestChallengeIsProcessingWhileOthersReserveItsAllowance(t *testing.T) {
 	node := startLoneNode(t, 1, func(limits *quota.Limits) { limits.FailedValidations = quota.Limit{Count: 1, PeriodHours: 1} })
 	owner := node.registerAccount(generateKey())
 	order := node.createOrder(owner, newOrderRequest("a.test"))
@@ -154,7 +154,7 @@ func (n *testNode) startCutOffNode(number uint16) *testNode {
 	return started
 }
 
-func TestLimitsHoldAcrossPartitionsAndCrashesOfFrontends(t *testing.T) {
+func TestLimitsApplyAcrossPartitionsAndCrashesOfFrontends(t *testing.T) {
 	const limit = 5
 	for kind, send := range map[quota.Kind]func(node *testNode, owner *acmeclient.Account, index int) error{
 		quota.AccountsPerAddress: func(node *testNode, _ *acmeclient.Account, _ int) error {

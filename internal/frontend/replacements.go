@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 )
 
 const (
@@ -47,8 +47,8 @@ func (r *replacedCertificate) getShard() uint16 {
 	return r.record.Status.Location.Shard
 }
 
-// checkRefusal returns err, unless that is a rate limit which a revocation or window that the readers have missed would lift.
-func (r *replacedCertificate) checkRefusal(err error) error {
+// checkRejection returns err, unless that is a rate limit which a revocation or window that the readers have missed would lift.
+func (r *replacedCertificate) checkRejection(err error) error {
 	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && r.record != nil && r.record.Status.IsStale {
 		return errStaleStatus
 	}
@@ -125,7 +125,7 @@ func (f *Frontend) storeNewOrder(e *exchange, order *shardapi.Order) (*shardapi.
 		}
 		reply, err = f.storeOrderWithinLimits(e, order, replaced)
 	}
-	return reply, replaced.checkRefusal(err)
+	return reply, replaced.checkRejection(err)
 }
 
 // storeOrder returns a reply with the stored order or with a denial.

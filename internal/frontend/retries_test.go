@@ -13,9 +13,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -77,13 +77,13 @@ func runWithRetries(t *testing.T, test func(*testing.T, *testAccount, *validatio
 			stateful:    rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend},
 			validations: make(map[shardapi.AuthorizationID]shardapi.Validation),
 		}
-		answerWith(mux, shardapi.GetAuthorization, func(id *shardapi.AuthorizationID) shardapi.AuthorizationReply {
+		respondWith(mux, shardapi.GetAuthorization, func(id *shardapi.AuthorizationID) shardapi.AuthorizationReply {
 			return shard.record(*id, shardapi.Validation{})
 		})
-		answerWith(mux, shardapi.RecordValidation, func(r *shardapi.ValidationRequest) shardapi.AuthorizationReply {
+		respondWith(mux, shardapi.RecordValidation, func(r *shardapi.ValidationRequest) shardapi.AuthorizationReply {
 			return shard.record(r.ID, r.Validation)
 		})
-		answerWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
+		respondWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
 			var state shardapi.OrderState
 			for index := range uint8(2) {
 				authorization := shard.record(shardapi.AuthorizationID{Order: r.ID, Index: index}, shardapi.Validation{})
@@ -133,7 +133,7 @@ func TestLocalFailureLeavesAChallengeProcessing(t *testing.T) {
 	})
 }
 
-func TestHeldPollSeesTheResultOfAnotherFrontend(t *testing.T) {
+func TestDelayedPollSeesTheResultOfAnotherFrontend(t *testing.T) {
 	for _, pollsOrder := range []bool{false, true} {
 		runWithRetries(t, func(t *testing.T, subscriber *testAccount, shard *validationShard) {
 			order := shardapi.NewOrderID(0, time.Now())

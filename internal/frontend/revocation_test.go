@@ -9,8 +9,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -41,10 +41,10 @@ func TestRevocationIsConfirmedOnlyOnceAReaderHasIt(t *testing.T) {
 
 	var hasEvents, isRevoked atomic.Bool
 	mux := rpc.NewMux()
-	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
+	respondWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
 	// Without a response to its probe, the frontend would use the other one's sequencer.
-	answerWith(mux, sequencerapi.LocateSerial, func(*sequencerapi.SerialRequest) (location sequencerapi.Location) { return location })
-	answerWith(mux, sequencerapi.Revoke, func(*sequencerapi.RevokeRequest) sequencerapi.RevokeReply {
+	respondWith(mux, sequencerapi.LocateSerial, func(*sequencerapi.SerialRequest) (location sequencerapi.Location) { return location })
+	respondWith(mux, sequencerapi.Revoke, func(*sequencerapi.RevokeRequest) sequencerapi.RevokeReply {
 		return sequencerapi.RevokeReply{AlreadyRevoked: isRevoked.Swap(true), NextEvent: 1}
 	})
 	replaceLogCallers(node.Frontend, laggingReader{readers, &hasEvents}, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})

@@ -77,7 +77,7 @@ func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Res
 	}
 	if err != nil {
 		f.writeError(e, err)
-		f.recordRefusal(e, toProblem(err))
+		f.recordRejection(e, toProblem(err))
 	}
 	if name != pathDirectory {
 		e.response.Links = append(e.response.Links, f.directoryLink)
@@ -132,7 +132,7 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 
 	f.describeWork(e, target.class, message)
 	if !f.gate.Wait(&e.work) {
-		f.refuseOverloaded(e, target.class)
+		f.rejectOverloaded(e, target.class)
 		return nil
 	}
 	e.IsAdmitted = true
@@ -161,8 +161,8 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	return nil
 }
 
-// refuseOverloaded allocates nothing, because an overloaded frontend refuses most requests.
-func (f *Frontend) refuseOverloaded(e *exchange, requestClass class) {
+// rejectOverloaded allocates nothing, because an overloaded frontend refuses most requests.
+func (f *Frontend) rejectOverloaded(e *exchange, requestClass class) {
 	if requestClass == classLandmark {
 		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
 		return

@@ -22,12 +22,12 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
@@ -51,7 +51,7 @@ func (unavailableCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]b
 	done(nil, rpc.ErrUnavailable)
 }
 
-func answerWith[Request, Reply any](mux *rpc.Mux, method *rpc.Method[Request, Reply], build func(*Request) Reply) {
+func respondWith[Request, Reply any](mux *rpc.Mux, method *rpc.Method[Request, Reply], build func(*Request) Reply) {
 	method.Handle(mux, func(request *Request, reply func(*Reply, error)) { reply(new(build(request)), nil) })
 }
 
@@ -65,29 +65,29 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 			Validations: []shardapi.Validation{{Stage: shardapi.ValidationSucceeded, Time: time.Now().Unix()}},
 		}
 	}
-	answerWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
+	respondWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
 		return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: publicKeyInfo}}
 	})
-	answerWith(mux, shardapi.UpdateAccount, func(r *shardapi.Account) shardapi.AccountReply { return shardapi.AccountReply{Account: r} })
-	answerWith(mux, shardapi.GetKeyClaim, func(*shardapi.KeyRequest) shardapi.KeyClaim { return shardapi.KeyClaim{} })
-	answerWith(mux, shardapi.ClaimKey, func(r *shardapi.ClaimRequest) shardapi.KeyClaim { return r.Claim })
-	answerWith(mux, shardapi.ApplyEvents, func(r *shardapi.EventsRequest) shardapi.EventsReply {
-		return shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(r.Events))}
+	respondWith(mux, shardapi.UpdateAccount, func(r *shardapi.Account) shardapi.AccountReply { return shardapi.AccountReply{Account: r} })
+	respondWith(mux, shardapi.GetKeyClaim, func(*shardapi.KeyRequest) shardapi.KeyClaim { return shardapi.KeyClaim{} })
+	respondWith(mux, shardapi.ClaimKey, func(r *shardapi.ClaimRequest) shardapi.KeyClaim { return r.Claim })
+	respondWith(mux, shardapi.ApplyEvents, func(r *shardapi.EventsRequest) shardapi.EventsReply {
+		return shardapi.EventsReply{Rejections: make([]*shardapi.Rejection, len(r.Events))}
 	})
-	answerWith(mux, shardapi.ListOrders, func(*shardapi.ListOrdersRequest) shardapi.ListOrdersReply { return shardapi.ListOrdersReply{} })
-	answerWith(mux, shardapi.CreateOrder, func(r *shardapi.CreateOrderRequest) shardapi.OrderReply {
+	respondWith(mux, shardapi.ListOrders, func(*shardapi.ListOrdersRequest) shardapi.ListOrdersReply { return shardapi.ListOrdersReply{} })
+	respondWith(mux, shardapi.CreateOrder, func(r *shardapi.CreateOrderRequest) shardapi.OrderReply {
 		return shardapi.OrderReply{State: &shardapi.OrderState{Order: r.Order, Validations: make([]shardapi.Validation, len(r.Order.Identifiers))}}
 	})
-	answerWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply { return shardapi.OrderReply{State: newState(r.ID)} })
-	answerWith(mux, shardapi.FinalizeOrder, func(r *shardapi.FinalizeRequest) shardapi.OrderReply {
+	respondWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply { return shardapi.OrderReply{State: newState(r.ID)} })
+	respondWith(mux, shardapi.FinalizeOrder, func(r *shardapi.FinalizeRequest) shardapi.OrderReply {
 		state := newState(r.Issuance.Order)
 		state.Serial = mtc.NewSerial(1, 0)
 		return shardapi.OrderReply{State: state}
 	})
-	answerWith(mux, shardapi.GetAuthorization, func(r *shardapi.AuthorizationID) shardapi.AuthorizationReply {
+	respondWith(mux, shardapi.GetAuthorization, func(r *shardapi.AuthorizationID) shardapi.AuthorizationReply {
 		return shardapi.AuthorizationReply{Order: &newState(r.Order).Order, Identifier: identifier}
 	})
-	answerWith(mux, shardapi.RecordValidation, func(r *shardapi.ValidationRequest) shardapi.AuthorizationReply {
+	respondWith(mux, shardapi.RecordValidation, func(r *shardapi.ValidationRequest) shardapi.AuthorizationReply {
 		return shardapi.AuthorizationReply{Order: &newState(r.ID.Order).Order, Identifier: identifier, Validation: r.Validation}
 	})
 	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}

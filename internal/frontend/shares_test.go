@@ -12,8 +12,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -87,7 +87,7 @@ func TestInvalidSharesChangeNothing(t *testing.T) {
 	}
 }
 
-func TestFrontendSubstitutesNoCAForOneThatItLacks(t *testing.T) {
+func TestFrontendSubstitutesNoCAForOneThatItIsMissing(t *testing.T) {
 	node := newTestFrontend(t, unavailableCaller{})
 	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: totalShare}}
 	testutil.RequireNoError(t, node.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))

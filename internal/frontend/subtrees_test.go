@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/httpsserver"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -27,11 +27,11 @@ func TestBatchRecordIsFetchedConcurrentlyWithTheProofAndVerified(t *testing.T) {
 	for _, age := range []time.Duration{0, coldOrderAge} {
 		readers, batchRequested := rpc.NewMux(), make(chan struct{})
 		reportBatchRequest := sync.OnceFunc(func() { close(batchRequested) })
-		answerWith(readers, readerapi.GetBatch, func(*readerapi.SerialRequest) readerapi.BatchRecord {
+		respondWith(readers, readerapi.GetBatch, func(*readerapi.SerialRequest) readerapi.BatchRecord {
 			reportBatchRequest()
 			return record
 		})
-		answerWith(readers, readerapi.Prove, func(*readerapi.SerialRequest) readerapi.ProveReply {
+		respondWith(readers, readerapi.Prove, func(*readerapi.SerialRequest) readerapi.ProveReply {
 			select {
 			case <-batchRequested:
 			case <-time.After(time.Minute):

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -253,7 +253,7 @@ func (s *BatchStore) syncTail() error {
 	if s.dirty && s.failure == nil {
 		s.dirty, s.failure = false, s.tail.Sync()
 		if last := s.files[len(s.files)-1]; durablefile.IsMissing(s.fs, s.formatPath(last.start)) {
-			_ = s.recordDamage(last, tilestore.ErrCorrupt)
+			_ = s.recordCorruption(last, tilestore.ErrCorrupt)
 		}
 	}
 	return s.failure
@@ -263,7 +263,7 @@ func (s *BatchStore) syncTail() error {
 func (s *BatchStore) FindSubtree(index uint64) (mtc.Subtree, error) {
 	source, found, err := s.findFrame(index)
 	if err != nil {
-		return mtc.Subtree{}, s.recordDamage(source, err)
+		return mtc.Subtree{}, s.recordCorruption(source, err)
 	}
 	slot := &s.subtrees[found.checksum%uint32(len(s.subtrees))]
 	cached := slot.Load()
@@ -285,7 +285,7 @@ func (s *BatchStore) FindSubtree(index uint64) (mtc.Subtree, error) {
 func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 	source, found, err := s.findFrame(index)
 	if err != nil {
-		return nil, s.recordDamage(source, err)
+		return nil, s.recordCorruption(source, err)
 	}
 	return s.readFrame(source, found)
 }
@@ -293,11 +293,11 @@ func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 func (s *BatchStore) readFrame(source *batchFile, found frame) (*sequencerapi.BatchRecord, error) {
 	file, err := s.openFile(source)
 	if err != nil {
-		return nil, s.recordDamage(source, err)
+		return nil, s.recordCorruption(source, err)
 	}
 	defer file.Close()
 	record, err := readRecord[sequencerapi.BatchRecord](file, found)
-	return record, s.recordDamage(source, err)
+	return record, s.recordCorruption(source, err)
 }
 
 func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, err error) {

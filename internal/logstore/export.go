@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"
@@ -185,7 +185,7 @@ func (l *Log) findBatchPart(start, limit uint64) (batchPart, error) {
 	for byteCount, isLast := 0, false; !isLast; {
 		source, found, err := l.Batches.findFrame(end)
 		if err != nil {
-			return batchPart{}, l.Batches.recordDamage(source, err)
+			return batchPart{}, l.Batches.recordCorruption(source, err)
 		}
 		end = found.end
 		byteCount += int(found.size)

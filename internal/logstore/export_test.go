@@ -141,8 +141,8 @@ func TestExportOmitsTheInitialLog(t *testing.T) {
 		t.Errorf("the log has the parts %q, expected those of segments 2 and 3", names)
 	}
 	destination, log := openStore(t, vfs.NewMem())
-	if err := importTargets(snapshot, destination, target); !errors.Is(err, walarchive.ErrDamaged) {
-		t.Errorf("error = %v without the initial log, expected ErrDamaged", err)
+	if err := importTargets(snapshot, destination, target); !errors.Is(err, walarchive.ErrCorrupt) {
+		t.Errorf("error = %v without the initial log, expected ErrCorrupt", err)
 	}
 	extendLog(t, log, "entry", 550)
 	testutil.RequireNoError(t, importTargets(snapshot, destination, target))
@@ -157,15 +157,15 @@ func TestImportAttributesAMismatch(t *testing.T) {
 	for _, batchCount := range []int{10, 300, 500} {
 		forked, forkedLog := openStore(t, vfs.NewMem())
 		extendLog(t, forkedLog, "fork", batchCount)
-		if err := importTargets(snapshot, forked, target); !errors.Is(err, tilestore.ErrConflict) || errors.Is(err, walarchive.ErrDamaged) {
+		if err := importTargets(snapshot, forked, target); !errors.Is(err, tilestore.ErrConflict) || errors.Is(err, walarchive.ErrCorrupt) {
 			t.Errorf("error = %v for a store with %d other records, expected only ErrConflict", err, batchCount)
 		}
 	}
 
 	_, otherLog := openStore(t, vfs.NewMem())
 	destination, log := openStore(t, vfs.NewMem())
-	if err := importTargets(snapshot, destination, extendLog(t, otherLog, "other", 400)); !errors.Is(err, walarchive.ErrDamaged) || log.Tiles.Size() > 0 {
-		t.Errorf("error = %v and %d stored entries for the snapshot of another log, expected ErrDamaged and none", err, log.Tiles.Size())
+	if err := importTargets(snapshot, destination, extendLog(t, otherLog, "other", 400)); !errors.Is(err, walarchive.ErrCorrupt) || log.Tiles.Size() > 0 {
+		t.Errorf("error = %v and %d stored entries for the snapshot of another log, expected ErrCorrupt and none", err, log.Tiles.Size())
 	}
 
 	importer := entryImporter{log: log, segmentRoots: sourceLog.Tiles.SegmentRoots()}
@@ -174,8 +174,8 @@ func TestImportAttributesAMismatch(t *testing.T) {
 		EntriesReply: &sequencerapi.EntriesReply{Tiles: []sequencerapi.EntryTile{{Entries: [][]byte{[]byte("forged")}}}},
 		leafHashes:   [][]mtc.Hash{{leafHash}}, tileRoots: []mtc.Hash{leafHash},
 	}
-	if err := importer.appendPart(forged); !errors.Is(err, walarchive.ErrDamaged) || log.Tiles.Size() > 0 {
-		t.Errorf("error = %v and %d stored entries for a wrong part, expected ErrDamaged and none", err, log.Tiles.Size())
+	if err := importer.appendPart(forged); !errors.Is(err, walarchive.ErrCorrupt) || log.Tiles.Size() > 0 {
+		t.Errorf("error = %v and %d stored entries for a wrong part, expected ErrCorrupt and none", err, log.Tiles.Size())
 	}
 }
 

@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"slices"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"
 )
 
 // Import is Copy from a snapshot that Store.Export has written. If the snapshot does not match the targets, the error is
-// walarchive.ErrDamaged, and none of the mismatching data is stored.
+// walarchive.ErrCorrupt, and none of the mismatching data is stored.
 func (c *Copier) Import(source *walarchive.Snapshot, targets []Target, done func(error)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancelImport = cancel
@@ -68,7 +68,7 @@ func (l *Log) importEntries(ctx context.Context, source *walarchive.Snapshot, ta
 	for number := importer.segmentNumber; number < uint64(len(roots)); number++ {
 		segmentNames := source.ListParts(l.formatSegmentPrefix(number, roots[number]))
 		if len(segmentNames) == 0 {
-			return fmt.Errorf("%w: the snapshot has no entries for segment %d", walarchive.ErrDamaged, number)
+			return fmt.Errorf("%w: the snapshot has no entries for segment %d", walarchive.ErrCorrupt, number)
 		}
 		names = append(names, segmentNames...)
 	}
@@ -76,7 +76,7 @@ func (l *Log) importEntries(ctx context.Context, source *walarchive.Snapshot, ta
 		return err
 	}
 	if size := l.Tiles.Size(); size < target.Size {
-		return fmt.Errorf("%w: the snapshot has %d of %d entries", walarchive.ErrDamaged, size, target.Size)
+		return fmt.Errorf("%w: the snapshot has %d of %d entries", walarchive.ErrCorrupt, size, target.Size)
 	}
 	return l.VerifyRoot(target.Size, target.Root)
 }
@@ -89,12 +89,12 @@ func (l *Log) importRoots(ctx context.Context, source *walarchive.Snapshot, targ
 	}
 	stored, err := rpc.Decode[sequencerapi.EntriesReply](data)
 	if err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", walarchive.ErrDamaged, err)
+		return nil, 0, fmt.Errorf("%w: %w", walarchive.ErrCorrupt, err)
 	}
 	roots = slices.Concat(stored.SegmentRoots, stored.Proof)
 	segmentSize := l.Tiles.SegmentSize()
 	if uint64(len(roots)) != (target.Size+segmentSize-1)/segmentSize || mtc.HashLeaves(roots) != target.Root {
-		return nil, 0, fmt.Errorf("%w: its %d segment roots do not lead to the root %v at size %d", walarchive.ErrDamaged, len(roots), target.Root, target.Size)
+		return nil, 0, fmt.Errorf("%w: its %d segment roots do not lead to the root %v at size %d", walarchive.ErrCorrupt, len(roots), target.Root, target.Size)
 	}
 	return roots, uint64(len(stored.SegmentRoots)), nil
 }
@@ -137,7 +137,7 @@ func (i *entryImporter) appendPart(part *entryPart) error {
 	index := i.segmentNumber*i.log.Tiles.SegmentSize() + uint64(len(i.tileRoots))*tilestore.TileWidth
 	i.tileRoots = append(i.tileRoots, part.tileRoots...)
 	if i.segmentNumber >= uint64(len(i.segmentRoots)) || mtc.HashLeaves(slices.Concat(i.tileRoots, part.Proof)) != i.segmentRoots[i.segmentNumber] {
-		return fmt.Errorf("%w: the entries from index %d do not lead to their segment's root", walarchive.ErrDamaged, index)
+		return fmt.Errorf("%w: the entries from index %d do not lead to their segment's root", walarchive.ErrCorrupt, index)
 	}
 	if len(part.Proof) == 0 {
 		i.segmentNumber++
@@ -157,7 +157,7 @@ func (l *Log) importBatches(ctx context.Context, source *walarchive.Snapshot, ta
 		for index := range list.Records {
 			err := l.verifyRetainedBatch(&list.Records[index])
 			if errors.Is(err, tilestore.ErrConflict) { // The entries match the target, so the record is wrong.
-				return fmt.Errorf("%w: %s", walarchive.ErrDamaged, err.Error())
+				return fmt.Errorf("%w: %s", walarchive.ErrCorrupt, err.Error())
 			}
 			if err != nil {
 				return err
@@ -169,7 +169,7 @@ func (l *Log) importBatches(ctx context.Context, source *walarchive.Snapshot, ta
 		return nil
 	})
 	if end := l.Batches.End(); err == nil && end < target.CertifiedSize {
-		return fmt.Errorf("%w: the snapshot has batch records for %d of %d entries", walarchive.ErrDamaged, end, target.CertifiedSize)
+		return fmt.Errorf("%w: the snapshot has batch records for %d of %d entries", walarchive.ErrCorrupt, end, target.CertifiedSize)
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func (c *Copier) Repair(done func(error)) {
 		for _, tileIndex := range log.Tiles.CorruptBundles() {
 			repairs = append(repairs, func() { c.repairBundle(log, tileIndex, done) })
 		}
-		if start, end := log.Batches.getDamagedRange(); start < end {
+		if start, end := log.Batches.getCorruptRange(); start < end {
 			repairs = append(repairs, func() { c.repairBatches(log, done) })
 		}
 	}
@@ -75,9 +75,9 @@ var errFileComplete = errors.New("the records fill a file")
 func (c *Copier) repairBatches(log *Log, done func(error)) {
 	var records []*sequencerapi.BatchRecord
 	runSteps(done, func(next func(error)) {
-		c.run(log.Batches.completeDamagedTail, next)
+		c.run(log.Batches.completeCorruptTail, next)
 	}, func(next func(error)) {
-		start, end := log.Batches.getDamagedRange()
+		start, end := log.Batches.getCorruptRange()
 		c.Store.options.Logger.Warn("repairing corrupt batch records", "log_number", log.Number, "start", start, "end", end)
 		c.fetchBatches(log, start, end, func(record *sequencerapi.BatchRecord) error {
 			if len(records) == recordsPerFile {
@@ -90,7 +90,7 @@ func (c *Copier) repairBatches(log *Log, done func(error)) {
 			return nil
 		}, func(expiredSize uint64) error {
 			records = nil
-			return log.Batches.expireDamagedFile(expiredSize)
+			return log.Batches.expireCorruptFile(expiredSize)
 		}, func(err error) {
 			if errors.Is(err, errFileComplete) {
 				err = nil
@@ -98,12 +98,12 @@ func (c *Copier) repairBatches(log *Log, done func(error)) {
 			next(err)
 		})
 	}, func(next func(error)) {
-		c.run(func() error { return log.Batches.rewriteDamagedFile(records) }, next)
+		c.run(func() error { return log.Batches.rewriteCorruptFile(records) }, next)
 	})
 }
 
-// recordDamage marks file for repair if err reports corruption, and returns err.
-func (s *BatchStore) recordDamage(file *batchFile, err error) error {
+// recordCorruption marks file for repair if err reports corruption, and returns err.
+func (s *BatchStore) recordCorruption(file *batchFile, err error) error {
 	if errors.Is(err, tilestore.ErrCorrupt) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -114,8 +114,8 @@ func (s *BatchStore) recordDamage(file *batchFile, err error) error {
 	return err
 }
 
-// getDamagedRange returns the indexes of the file that is marked for repair, or an empty range.
-func (s *BatchStore) getDamagedRange() (start, end uint64) {
+// getCorruptRange returns the indexes of the file that is marked for repair, or an empty range.
+func (s *BatchStore) getCorruptRange() (start, end uint64) {
 	end = s.End()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -129,19 +129,19 @@ func (s *BatchStore) getDamagedRange() (start, end uint64) {
 	return s.damaged.start, end
 }
 
-// completeDamagedTail ends the appends to the file that is marked for repair, so that it can be replaced.
-func (s *BatchStore) completeDamagedTail() error {
+// completeCorruptTail ends the appends to the file that is marked for repair, so that it can be replaced.
+func (s *BatchStore) completeCorruptTail() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if start, end := s.getDamagedRange(); start < end && start == s.files[len(s.files)-1].start {
+	if start, end := s.getCorruptRange(); start < end && start == s.files[len(s.files)-1].start {
 		return s.completeTail()
 	}
 	return nil
 }
 
-// expireDamagedFile is DeleteBefore for an index that the source of a repair has reported. The damaged
+// expireCorruptFile is DeleteBefore for an index that the source of a repair has reported. The damaged
 // file cannot be written again from its start, so its records from index on become a missing file.
-func (s *BatchStore) expireDamagedFile(index uint64) error {
+func (s *BatchStore) expireCorruptFile(index uint64) error {
 	s.writeMutex.Lock()
 	s.mutex.Lock()
 	var err error
@@ -157,12 +157,12 @@ func (s *BatchStore) expireDamagedFile(index uint64) error {
 	return errors.Join(err, s.DeleteBefore(index))
 }
 
-// rewriteDamagedFile replaces the file that is marked for repair by one with its first records. Every
+// rewriteCorruptFile replaces the file that is marked for repair by one with its first records. Every
 // node encodes a record alike, so a concurrent read finds its frame in either.
-func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) error {
+func (s *BatchStore) rewriteCorruptFile(records []*sequencerapi.BatchRecord) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	start, end := s.getDamagedRange()
+	start, end := s.getCorruptRange()
 	// The file may have expired meanwhile, or have become the last one again.
 	if s.failure != nil || start == end || len(records) == 0 || records[0].Start != start || start == s.files[len(s.files)-1].start {
 		return s.failure
@@ -192,7 +192,7 @@ func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) err
 // NeedsRepair reports whether a read has found damage that Copier.Repair can replace.
 func (s *Store) NeedsRepair() bool {
 	return slices.ContainsFunc(s.listLogs(), func(log *Log) bool {
-		start, end := log.Batches.getDamagedRange()
+		start, end := log.Batches.getCorruptRange()
 		return start < end || len(log.Tiles.CorruptSegments()) > 0 || len(log.Tiles.CorruptBundles()) > 0
 	})
 }

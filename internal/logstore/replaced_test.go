@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestDamagedTileStoreKeepsOnlySegmentsThatAreNotCopied(t *testing.T) {
+func TestCorruptTileStoreKeepsOnlySegmentsThatAreNotCopied(t *testing.T) {
 	fs := vfs.NewMem()
 	directory := GetTileDirectory(fs, "/logs", 1)
 	for _, batchCount := range []int{512, 256} { // 2 segments, and then 1
@@ -22,7 +22,7 @@ func TestDamagedTileStoreKeepsOnlySegmentsThatAreNotCopied(t *testing.T) {
 	}
 }
 
-func TestRepeatedDamageKeepsOneCopyOfEachSegment(t *testing.T) {
+func TestRepeatedCorruptionKeepsOneCopyOfEachSegment(t *testing.T) {
 	fs := vfs.NewMem()
 	directory := GetTileDirectory(fs, "/logs", 1)
 	for _, batchCount := range []int{768, 256, 512} {

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

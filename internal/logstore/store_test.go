@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -171,7 +171,7 @@ func TestCopyJoinsAPrunedLog(t *testing.T) {
 	}
 }
 
-func TestRepairReplacesDamagedFiles(t *testing.T) {
+func TestRepairReplacesCorruptFiles(t *testing.T) {
 	source, sourceLog := openStore(t, vfs.NewMem())
 	target := extendLog(t, sourceLog, "entry", recordsPerFile+10)
 	const batchFile = "/logs/log-1/batches/000000000000000.batches"

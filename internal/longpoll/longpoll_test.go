@@ -12,7 +12,7 @@ import (
 )
 
 func TestQueueReleasesOnChangeTimeoutAndOverflow(t *testing.T) {
-	world := simenv.NewWorld(1, nil)
+	world := simenv.NewEnvironment(1, nil)
 	defer world.Close()
 	var outcomes []string
 	world.AddMachine("node", rpc.RoleReader, func(p *simenv.Process) func() {

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"testing"
 
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
 // The cases follow tlog-witness, add-checkpoint. The pending size is 100.
-func TestAddCheckpointRefusals(t *testing.T) {
+func TestAddCheckpointRejections(t *testing.T) {
 	c := newClient(t, 300)
 	c.addCheckpoint(0, 100)
 	otherCA := mirrortest.NewLog(t, 300, mtc.SchemeEd25519Padded)

@@ -20,7 +20,7 @@ import (
 )
 
 // The cases follow tlog-mirror, Processing.
-func TestAddEntriesRefusals(t *testing.T) {
+func TestAddEntriesRejections(t *testing.T) {
 	c := newClient(t, 4000)
 	requireStatus(t, c.addEntries(0, 10), 422, "no pending checkpoint")
 	c.cosign(0, 3000)

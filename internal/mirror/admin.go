@@ -29,10 +29,10 @@ func (m *Mirror) DiscardPending(origin string) (LogStatus, error) {
 	return log.getStatus(), err
 }
 
-// OverrideLogFloors is the admin operation that calls Mirror.OverrideFloor.
-const OverrideLogFloors admin.Operation[OverrideRequest, admin.Empty] = "override-log-floors"
+// OverrideMinimumSizes is the admin operation that calls Mirror.OverrideFloor.
+const OverrideMinimumSizes admin.Operation[OverrideRequest, admin.Empty] = "override-log-floors"
 
-// OverrideRequest selects the logs of OverrideLogFloors.
+// OverrideRequest selects the logs of OverrideMinimumSizes.
 type OverrideRequest struct {
 	Origins []string `json:"origins"`
 }

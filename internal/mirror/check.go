@@ -21,7 +21,7 @@ func CheckState(fileSystem vfs.FS, mirrorDirectory, origin string) (cosigned mtc
 	defer func() { err = errors.Join(err, sealErr) }()
 	file := &stateFile{fs: fileSystem, directory: fileSystem.PathJoin(mirrorDirectory, mtc.OriginHash(origin))}
 	path := file.getPath()
-	data, err := durablefile.ReadDamaged(fileSystem, path)
+	data, err := durablefile.ReadCorrupt(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
 		if marker := file.getMarkerPath(); !durablefile.IsMissing(fileSystem, marker) {
 			return cosigned, fmt.Errorf("%s is missing or empty, although %s shows that the mirror has stored %s", path, marker, origin)

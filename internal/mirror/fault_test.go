@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/sim/simhttp"
@@ -141,7 +141,7 @@ func TestProbeFailsWhileAMirrorCannotCosign(t *testing.T) {
 	m := cluster.Mirrors[0]
 	runProbe := func() error {
 		transport := simhttp.Transport{
-			From: m.Process(), To: m.Name, GetHandler: func() http.Handler { return m.Server }, DrawInterruption: func() bool { return false },
+			From: m.Process(), To: m.Name, GetHandler: func() http.Handler { return m.Server }, SampleInterruption: func() bool { return false },
 		}
 		probe := mirrorclient.NewProbe(m.Process(), transport)
 		m.Process().Post(func() { probe.Send("/"+mtc.OriginHash(cluster.Log.Origin), func() {}) })

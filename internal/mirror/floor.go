@@ -85,7 +85,7 @@ func (l *mirroredLog) queryFloor(attempt int) {
 				retry(err)
 				return
 			}
-			l.queryPendingCheckpoints(make(peerAnswers), func(result *floor) {
+			l.queryPendingCheckpoints(make(peerResponses), func(result *floor) {
 				if err != nil && result.size > 0 { // A bucket's 403 for a missing key is credible only for a log that no mirror holds.
 					retry(err)
 					return
@@ -102,8 +102,8 @@ func (l *mirroredLog) queryFloor(attempt int) {
 			return
 		}
 		// The log has ruled out its own rollback before it signed size, so peers that do not respond are skipped.
-		answers := make(peerAnswers)
-		l.queryPeers(answers, l.fetchCosignedCheckpoint, func() { l.refreshFloor(l.mergeAnswers(answers, size), 0) })
+		answers := make(peerResponses)
+		l.queryPeers(answers, l.fetchCosignedCheckpoint, func() { l.refreshFloor(l.mergeResponses(answers, size), 0) })
 	})
 }
 
@@ -119,7 +119,7 @@ func (l *mirroredLog) fetchSealedSize(source mirrorclient.Transport, done func(u
 // refreshFloor sets the floor to current, and lowers it if the sealed size falls before the mirror reaches it. That happens
 // if the log loses a seal that it never signed. Every answer since the start is an equally valid floor. It runs on the loop.
 func (l *mirroredLog) refreshFloor(current *floor, attempt int) {
-	onAnswer := func(sealedSize uint64, err error) {
+	onResponse := func(sealedSize uint64, err error) {
 		next := *current
 		if err == nil {
 			next.size = min(next.size, sealedSize)
@@ -133,7 +133,7 @@ func (l *mirroredLog) refreshFloor(current *floor, attempt int) {
 	l.config.Loop.Go(func() { l.setFloor(current) }, func() {
 		l.config.Loop.After(floorRefreshInterval, func() {
 			if l.view.Load().floorError != nil {
-				l.fetchSealedSize(l.Sources[attempt%len(l.Sources)], onAnswer)
+				l.fetchSealedSize(l.Sources[attempt%len(l.Sources)], onResponse)
 			}
 		})
 	})

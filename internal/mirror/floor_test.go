@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
-func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
+func TestRestartedMirrorSignsNothingBelowMinimumSize(t *testing.T) {
 	c := newClient(t, 900)
 	reference := c.cosign(0, 100)
 	oldDisk := c.mirror.Disk.Clone()
@@ -22,7 +22,7 @@ func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
 
 	c.cluster.Isolate(mirrortest.ReaderName)
 	c.mirror.Restart(oldDisk)
-	requireRefusals := func(reason string) {
+	requireRejections := func(reason string) {
 		t.Helper()
 		c.cluster.Run(time.Minute)
 		requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, reason)
@@ -34,9 +34,9 @@ func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
 			t.Fatal("the mirror is ready")
 		}
 	}
-	requireRefusals("report its size")
+	requireRejections("report its size")
 	c.cluster.Heal()
-	requireRefusals("size 100, below its floor of 600")
+	requireRejections("size 100, below its floor of 600")
 
 	// An upload below the floor is stored, but a signature on it would follow a larger one.
 	c.addCheckpoint(100, 300)
@@ -49,7 +49,7 @@ func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
 	c.mirror.Audit(600) // reads continue without the CA
 }
 
-func TestEmptyMirrorAnswers503UntilItKnowsThatTheLogIsEmpty(t *testing.T) {
+func TestEmptyMirrorReturns503UntilItKnowsThatTheLogIsEmpty(t *testing.T) {
 	c := newClient(t, 1)
 	c.mirror.Restart(simenv.NewDisk())
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "")
@@ -75,7 +75,7 @@ func TestMirrorCatchesUpWhileLogIsIdle(t *testing.T) {
 	}
 }
 
-func TestFloorComesFromCheckpointOfAnotherCA(t *testing.T) {
+func TestMinimumSizeComesFromCheckpointOfAnotherCA(t *testing.T) {
 	c := newClient(t, 300)
 	c.mirror.Configure = func(config *mirror.Config) { config.Logs[0].FloorFromCheckpoint = true }
 	c.mirror.Restart(c.mirror.Disk)
@@ -172,7 +172,7 @@ func (t alteringTransport) Send(request *mirrorclient.Request, done func(*mirror
 	})
 }
 
-func TestForgedOrReplayedSealedSizeIsNoFloor(t *testing.T) {
+func TestForgedOrReplayedSealedSizeIsNoMinimumSize(t *testing.T) {
 	c := newClient(t, 900)
 	c.cosign(0, 100)
 	var recorded []byte
@@ -253,7 +253,7 @@ func TestFloorFromCheckpointIncludesEveryPendingCheckpoint(t *testing.T) {
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 300")
 }
 
-func TestFloorFollowsALowerSealedSizeButNotAHigherOne(t *testing.T) {
+func TestMinimumSizeFollowsALowerSealedSizeButNotAHigherOne(t *testing.T) {
 	c := newClient(t, 900)
 	c.cosign(0, 100)
 	c.log.SealedSize.Store(600)

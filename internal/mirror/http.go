@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"time"
 
-	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 )
 
@@ -60,7 +60,7 @@ func (m *Mirror) route(method, prefix, endpoint string, handler handlerFunc) {
 	m.mux.HandleFunc(method+" "+prefix+endpoint, func(writer http.ResponseWriter, request *http.Request) {
 		result, err := m.callHandler(handler, writer, request)
 		if err != nil {
-			if _, isRefusal := errors.AsType[*statusError](err); !isRefusal {
+			if _, isRejection := errors.AsType[*statusError](err); !isRejection {
 				m.faultLogLimiter.Do(func() { m.config.Logger.Warn("request failed", "endpoint", endpoint, "error", err) })
 			}
 			result = newErrorResponse(err)

@@ -68,9 +68,9 @@ func (s MaintainedStore) AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefi
 	return s.log.saveView(view)
 }
 
-// GetAbandonedFloor implements maintenance.Mirror. A checkpoint of a later log shows that the CA has closed this one. Until
+// GetAbandonedMinimumSize implements maintenance.Mirror. A checkpoint of a later log shows that the CA has closed this one. Until
 // then, the CA may continue it with other entries than the peer's.
-func (s MaintainedStore) GetAbandonedFloor() uint64 {
+func (s MaintainedStore) GetAbandonedMinimumSize() uint64 {
 	logs := s.mirror.listLogs()
 	view, laterLogs := s.log.view.Load(), logs[slices.Index(logs, s.log)+1:]
 	if view.floorError == nil || !slices.ContainsFunc(laterLogs, func(later *mirroredLog) bool {
@@ -111,8 +111,8 @@ func (s MaintainedStore) advancePendingToStored(checkpoint *mtc.SignedCheckpoint
 	return view.storage, s.log.saveView(view)
 }
 
-// TolerateDamage implements maintenance.Mirror.
-func (s MaintainedStore) TolerateDamage(segmentCount uint64) {
+// TolerateCorruption implements maintenance.Mirror.
+func (s MaintainedStore) TolerateCorruption(segmentCount uint64) {
 	if storage := s.log.view.Load().storage; storage != nil && storage.store == s.Store {
 		storage.toleratedCount.Store(segmentCount)
 	}

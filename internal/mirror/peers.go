@@ -21,13 +21,13 @@ import (
 // minConfirmingPeerCount keeps an empty or incomplete list of peers from confirming anything.
 const minConfirmingPeerCount = 2
 
-// peerAnswers holds, by index in Peers, the checkpoint of each peer that has responded. nil means that the peer has none.
-type peerAnswers map[int]*mtc.SignedCheckpoint
+// peerResponses holds, by index in Peers, the checkpoint of each peer that has responded. nil means that the peer has none.
+type peerResponses map[int]*mtc.SignedCheckpoint
 
 type peerQuery func(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error))
 
 // queryPeers runs query for all peers that answers lacks, adds the results, and then calls done. It runs on the loop.
-func (l *mirroredLog) queryPeers(answers peerAnswers, query peerQuery, done func()) {
+func (l *mirroredLog) queryPeers(answers peerResponses, query peerQuery, done func()) {
 	remaining := 1
 	finishOne := func() {
 		if remaining--; remaining == 0 {
@@ -35,7 +35,7 @@ func (l *mirroredLog) queryPeers(answers peerAnswers, query peerQuery, done func
 		}
 	}
 	for index, peer := range l.Peers {
-		if _, hasAnswered := answers[index]; hasAnswered {
+		if _, hasResponded := answers[index]; hasResponded {
 			continue
 		}
 		remaining++
@@ -68,8 +68,8 @@ func (l *mirroredLog) fetchPendingCheckpoint(peer mirrorclient.Transport, done f
 	})
 }
 
-// mergeAnswers returns the floor of answers, with at least size.
-func (l *mirroredLog) mergeAnswers(answers peerAnswers, size uint64) *floor {
+// mergeResponses returns the floor of answers, with at least size.
+func (l *mirroredLog) mergeResponses(answers peerResponses, size uint64) *floor {
 	merged := &floor{size: size}
 	for index := range l.Peers {
 		merged.addCheckpoint(answers[index])
@@ -79,24 +79,24 @@ func (l *mirroredLog) mergeAnswers(answers peerAnswers, size uint64) *floor {
 
 // checkPeerQuorum returns nil if answers has a peer quorum. In a log that isUsed, a peer without a checkpoint does not
 // count, because a gateway may have responded in its place.
-func (l *mirroredLog) checkPeerQuorum(answers peerAnswers, isUsed bool) error {
-	mirrorCount, answerCount := len(l.Peers)+1, 0
+func (l *mirroredLog) checkPeerQuorum(answers peerResponses, isUsed bool) error {
+	mirrorCount, responseCount := len(l.Peers)+1, 0
 	for _, checkpoint := range answers {
 		if checkpoint != nil || !isUsed {
-			answerCount++
+			responseCount++
 		}
 	}
-	if quorum := min(len(l.Peers), mirrorCount-mirrorCount/2); answerCount < quorum {
-		return fmt.Errorf("%d of %d peers have reported their checkpoints, expected %d", answerCount, len(l.Peers), quorum)
+	if quorum := min(len(l.Peers), mirrorCount-mirrorCount/2); responseCount < quorum {
+		return fmt.Errorf("%d of %d peers have reported their checkpoints, expected %d", responseCount, len(l.Peers), quorum)
 	}
 	return nil
 }
 
 // queryPendingCheckpoints calls done with the floor of the pending checkpoints of all peers, or else of a peer quorum. It adds
 // the mirror's own, which covers a cosignature that was lost with the newest slot of the state file. It runs on the loop.
-func (l *mirroredLog) queryPendingCheckpoints(answers peerAnswers, done func(*floor)) {
+func (l *mirroredLog) queryPendingCheckpoints(answers peerResponses, done func(*floor)) {
 	l.queryPeers(answers, l.fetchPendingCheckpoint, func() {
-		view, result := l.view.Load(), l.mergeAnswers(answers, 0)
+		view, result := l.view.Load(), l.mergeResponses(answers, 0)
 		if view.floorError == nil {
 			return // overridden or closed
 		}
@@ -128,12 +128,12 @@ func (l *mirroredLog) confirmCheckpoint() {
 	if len(l.Peers) < minConfirmingPeerCount || !isUnconfirmed(l.view.Load()) {
 		return
 	}
-	answers := make(peerAnswers)
+	answers := make(peerResponses)
 	l.queryPeers(answers, l.fetchCosignedCheckpoint, func() {
 		l.config.Loop.Go(func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			view, served := *l.view.Load(), l.mergeAnswers(answers, 0)
+			view, served := *l.view.Load(), l.mergeResponses(answers, 0)
 			if isUnconfirmed(&view) && view.isLoaded && !view.isIncomplete &&
 				l.checkPeerQuorum(answers, max(served.size, view.getPendingSize()) > 0) == nil && served.check(&view, view.getCosignedSize()) == nil {
 				view.floorError = errConfirmedByPeers

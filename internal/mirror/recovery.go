@@ -108,7 +108,7 @@ func (l *mirroredLog) openVerifiedStore(cosigned *cosignedCheckpoint) (*tilestor
 	if err == nil && cosigned != nil && store.MinimumIndex() <= cosigned.Size && cosigned.Size <= store.Size() {
 		// A damaged segment is repaired later, and blocks signatures until then.
 		err = checkRoot(store, cosigned.Checkpoint)
-		if _, isDamaged := errors.AsType[*tilestore.CorruptSegmentError](err); isDamaged {
+		if _, isCorrupt := errors.AsType[*tilestore.CorruptSegmentError](err); isCorrupt {
 			return store, nil
 		} else if err != nil {
 			_ = store.Close() // nothing was written

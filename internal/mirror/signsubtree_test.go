@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
 // The cases follow tlog-witness, sign-subtree.
-func TestSignSubtreeRefusals(t *testing.T) {
+func TestSignSubtreeRejections(t *testing.T) {
 	c := newClient(t, 20)
 	c.cosign(0, 14)
 	type request = mirrorapi.SignSubtreeRequest

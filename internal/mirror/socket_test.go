@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -61,7 +61,7 @@ func startServer(t *testing.T, c *client) *httptest.Server {
 	return server
 }
 
-func TestRefusalDoesNotWaitForTheBody(t *testing.T) {
+func TestRejectionDoesNotWaitForTheBody(t *testing.T) {
 	c := newClient(t, 600)
 	c.addCheckpoint(0, 600)
 	startStalledUpload(t, startServer(t, c), c.buildUpload(300, 600, nil)[0]).requireStatusCode(t, http.StatusConflict)

@@ -25,7 +25,7 @@ const (
 	stateSlotSize = 16 << 10
 )
 
-var errDamagedSlot = errors.New("checksum mismatch")
+var errCorruptSlot = errors.New("checksum mismatch")
 
 // durableState is what a log keeps besides its tiles. Each checkpoint may be nil.
 type durableState struct {
@@ -52,7 +52,7 @@ func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*s
 	if err := durablefile.ReplaceUnreadable(fileSystem, f.getPath()); err != nil {
 		return nil, newest, err
 	}
-	data, err := durablefile.ReadDamaged(fileSystem, f.getPath())
+	data, err := durablefile.ReadCorrupt(fileSystem, f.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return f, newest, nil
 	} else if err != nil {
@@ -61,7 +61,7 @@ func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*s
 	for slot := range slices.Chunk(data[:min(len(data), 2*stateSlotSize)], stateSlotSize) {
 		sequence, state, err := parseStateSlot(slot)
 		switch {
-		case errors.Is(err, errDamagedSlot):
+		case errors.Is(err, errCorruptSlot):
 			logger.Warn("ignoring an incomplete or damaged slot of the state file", "path", f.getPath())
 		case err != nil:
 			return nil, newest, fmt.Errorf("%s: %w", f.getPath(), err)
@@ -145,7 +145,7 @@ func marshalStateSlot(sequence uint64, state durableState) ([]byte, error) {
 
 func parseStateSlot(slot []byte) (sequence uint64, state durableState, err error) {
 	if len(slot) != stateSlotSize || binary.BigEndian.Uint32(slot) != crc32.ChecksumIEEE(slot[crc32.Size:]) {
-		return 0, state, errDamagedSlot
+		return 0, state, errCorruptSlot
 	}
 	input := cryptobyte.String(slot[crc32.Size:])
 	var version uint16

@@ -79,8 +79,8 @@ func TestLaterLogThatOnlyMirrorsServeIsAProblem(t *testing.T) {
 	next.Grow(1, "example", time.Now())
 	f.publishEverywhere(next)
 	// The mirrors answer only after the CA has been asked for the log after that one.
-	caHasAnswered := make(chan struct{})
-	release := sync.OnceFunc(func() { close(caHasAnswered) })
+	caHasResponded := make(chan struct{})
+	release := sync.OnceFunc(func() { close(caHasResponded) })
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasPrefix(request.URL.Path, "/3/") {
 			release()
@@ -95,7 +95,7 @@ func TestLaterLogThatOnlyMirrorsServeIsAProblem(t *testing.T) {
 	f.config.LogURL = proxy.URL + "/1"
 	for _, mirror := range f.mirrors {
 		mirror.SetFilter(func(_ string, body []byte) []byte {
-			<-caHasAnswered
+			<-caHasResponded
 			return body
 		})
 	}

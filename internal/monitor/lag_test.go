@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestLagCountsFromTheFirstLandmarkThatASourceLacks(t *testing.T) {
+func TestLagCountsFromTheFirstLandmarkThatASourceIsMissing(t *testing.T) {
 	f := newFixture(t)
 	f.log.AllocateLandmark(time.Now().Add(-2 * time.Hour))
 	f.log.Grow(1, "example", time.Now())

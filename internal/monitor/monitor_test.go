@@ -316,7 +316,7 @@ func TestFailedReportIsRepeatedAfterARestart(t *testing.T) {
 	}
 }
 
-func TestStateOfAnotherCAIsRefused(t *testing.T) {
+func TestStateOfAnotherCAIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.checkProblems()
 	f.config.Policy = testlog.NewCA(t, mtc.SchemeEd25519Padded).Policy

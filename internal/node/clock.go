@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 // A mirror compares less often, because its peers belong to other operators.

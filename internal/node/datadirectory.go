@@ -207,7 +207,7 @@ func renameUnownedData(path, suffix string) error {
 func (n *node) handleCorruptOwner(cause error) error {
 	suffix := durablefile.MakeSupersededSuffix(time.Now())
 	n.logger.Warn("setting the local data aside and starting empty", "error", cause, "suffix", suffix)
-	n.ownerDamage = cause
+	n.ownerCorruption = cause
 	return renameUnownedData(n.config.DataDirectory, suffix)
 }
 

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/internal/validation/resolver"
@@ -27,10 +27,10 @@ type dependencyMonitor struct {
 	validator *validation.Validator
 	// checkBlockedKeys is nil on a perspective.
 	checkBlockedKeys func() error
-	// lacksReadersAlone means that checkBlockedKeys failed at the last probe, while another frontend could issue.
-	lacksReadersAlone atomic.Bool
-	status            atomic.Pointer[nodeapi.RoleStatus] // as of the last probe
-	stop              context.CancelFunc
+	// isMissingOnlyReaders means that checkBlockedKeys failed at the last probe, while another frontend could issue.
+	isMissingOnlyReaders atomic.Bool
+	status               atomic.Pointer[nodeapi.RoleStatus] // as of the last probe
+	stop                 context.CancelFunc
 }
 
 func (n *node) startDependencyMonitor(validator *validation.Validator, checkBlockedKeys func() error) *dependencyMonitor {
@@ -104,7 +104,7 @@ func (m *dependencyMonitor) describeResolvers(status *nodeapi.RoleStatus) {
 
 // compareReaderAccess matters while no other frontend relays calls to the readers, as during an upgrade.
 func (m *dependencyMonitor) compareReaderAccess() {
-	m.lacksReadersAlone.Store(m.checkBlockedKeys() != nil && m.canAnotherFrontendIssue())
+	m.isMissingOnlyReaders.Store(m.checkBlockedKeys() != nil && m.canAnotherFrontendIssue())
 }
 
 func (m *dependencyMonitor) storeStatus(status nodeapi.RoleStatus) {

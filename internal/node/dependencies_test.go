@@ -11,11 +11,11 @@ import (
 
 	"github.com/miekg/dns"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/profile"
-	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testdns"
 	"heliotrope.example/mtca/internal/testutil"
@@ -35,8 +35,8 @@ func TestFrontendWithoutReadersOrARelayYieldsToAnother(t *testing.T) {
 	for _, isOtherReady = range []bool{true, false} {
 		for _, blockedKeysError = range []error{rpc.ErrUnavailable, nil} {
 			monitor.compareReaderAccess()
-			if expected := isOtherReady && blockedKeysError != nil; monitor.lacksReadersAlone.Load() != expected {
-				t.Errorf("with the error %v and isOtherReady %t, expected lacksReadersAlone %t", blockedKeysError, isOtherReady, expected)
+			if expected := isOtherReady && blockedKeysError != nil; monitor.isMissingOnlyReaders.Load() != expected {
+				t.Errorf("with the error %v and isOtherReady %t, expected isMissingOnlyReaders %t", blockedKeysError, isOtherReady, expected)
 			}
 		}
 	}
@@ -74,8 +74,8 @@ func TestStatusOfAFrontendWithStaleBlockedKeysFollowsTheOtherFrontend(t *testing
 	}
 }
 
-// answerWithoutUpstream answers for localhost and, as from a cache, for the root zone. All other names get SERVFAIL.
-func answerWithoutUpstream(writer dns.ResponseWriter, query *dns.Msg) {
+// respondWithoutUpstream answers for localhost and, as from a cache, for the root zone. All other names get SERVFAIL.
+func respondWithoutUpstream(writer dns.ResponseWriter, query *dns.Msg) {
 	responseCode := dns.RcodeServerFailure
 	if name := query.Question[0].Name; name == "." || name == "localhost." {
 		responseCode = dns.RcodeSuccess
@@ -91,13 +91,13 @@ func startResolver(t *testing.T, handle dns.HandlerFunc) (address string) {
 }
 
 func TestStatusNamesTheFaultOfAResolver(t *testing.T) {
-	answerWithADBit := func(isSet bool) dns.HandlerFunc {
+	respondWithADBit := func(isSet bool) dns.HandlerFunc {
 		return func(writer dns.ResponseWriter, query *dns.Msg) {
 			_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true, AuthenticatedData: isSet}}).SetReply(query))
 		}
 	}
-	working, withoutDNSSEC := startResolver(t, answerWithADBit(true)), startResolver(t, answerWithADBit(false))
-	cutOff, silent := startResolver(t, answerWithoutUpstream), startResolver(t, func(dns.ResponseWriter, *dns.Msg) {})
+	working, withoutDNSSEC := startResolver(t, respondWithADBit(true)), startResolver(t, respondWithADBit(false))
+	cutOff, silent := startResolver(t, respondWithoutUpstream), startResolver(t, func(dns.ResponseWriter, *dns.Msg) {})
 	n, _, _ := createReadyFrontend(t)
 	n.config.Role = config.RolePerspective // Its status depends only on the resolvers.
 	for _, test := range []struct {

@@ -8,8 +8,8 @@ import (
 	"maps"
 	"os"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 )
 
 func formatDigest(content []byte) string {

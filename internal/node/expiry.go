@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 )
 
 // caExpiryNotice leaves time to have a new CA trusted.

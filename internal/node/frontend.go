@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -50,9 +50,9 @@ func (n *node) startFrontend() (*role, error) {
 		return nil, err
 	}
 	server.RegisterOperations(n.admin)
-	n.registry.MustRegister(server.Gate())
+	n.registry.MustRegister(server.Controller())
 	public := httpsserver.New(n.publicListener, httpsserver.Config{
-		Handler: server.Serve, Gate: server.Gate(), MaxBufferedBytes: min(bufferedBytesPerCPU*int64(runtime.GOMAXPROCS(0)), maxBufferedBytes),
+		Handler: server.Serve, Controller: server.Controller(), MaxBufferedBytes: min(bufferedBytesPerCPU*int64(runtime.GOMAXPROCS(0)), maxBufferedBytes),
 		TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
 	})
 	n.runServer("public", func() error {
@@ -83,13 +83,13 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			}
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "refusing signed requests other than downloads: " + err.Error()
-				if dependencies.lacksReadersAlone.Load() {
+				if dependencies.isMissingOnlyReaders.Load() {
 					status.Ready, status.Reason = false, status.Outage
 				}
 			}
 			return status
 		},
-		estimateCPUDelay: server.Gate().EstimateCPUDelay,
+		estimateCPUDelay: server.Controller().EstimateCPUDelay,
 		suspend:          server.Suspend,
 		drain: func(ctx context.Context) {
 			if err := public.Shutdown(ctx); err != nil {

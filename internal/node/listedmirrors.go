@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/verify"
 )

@@ -108,11 +108,11 @@ func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 // Deadlines for responses and long uploads are the handler's job.
 func (n *node) servePublic(handler http.Handler) {
 	server := n.newHTTPServer(handler)
-	listener, stopGate := n.limitPublicListener()
+	listener, stopAdmissionController := n.limitPublicListener()
 	server.TLSConfig, server.ReadTimeout = n.newPublicTLSConfig(), publicReadTimeout
 	connectionlimit.TrackRequests(server)
 	n.shutDownPublic = func(ctx context.Context) error {
-		stopGate()
+		stopAdmissionController()
 		return errors.Join(server.Shutdown(ctx), server.Close())
 	}
 	serve := func(name string, listener net.Listener) {
@@ -136,10 +136,10 @@ func (n *node) serveReadOnly(handler publichttp.Handler) {
 		n.servePublic(handler)
 		return
 	}
-	listener, stopGate := n.limitPublicListener()
+	listener, stopAdmissionController := n.limitPublicListener()
 	server := publichttp.NewServer(listener, handler, n.logger)
 	n.shutDownPublic = func(ctx context.Context) error {
-		stopGate()
+		stopAdmissionController()
 		return server.Shutdown(ctx)
 	}
 	n.runServer("public", server.Serve)
@@ -147,8 +147,8 @@ func (n *node) serveReadOnly(handler publichttp.Handler) {
 
 // limitPublicListener gives connections half of the file descriptors, because the log cannot be written or read
 // without the rest.
-func (n *node) limitPublicListener() (_ *connectionlimit.Listener, stopGate func()) {
-	gate := admission.NewGate(runtime.GOMAXPROCS(0))
+func (n *node) limitPublicListener() (_ *connectionlimit.Listener, stopAdmissionController func()) {
+	gate := admission.NewController(runtime.GOMAXPROCS(0))
 	ctx, cancel := context.WithCancel(context.Background())
 	go gate.Run(ctx, n.probe.WaitForCPU)
 	return connectionlimit.NewPreemptiveListener(n.publicListener, countFileDescriptors()/2, gate), cancel

@@ -13,15 +13,15 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
-// refusalLifetime is how long the status shows a refused peer, which reconnects several times a second.
-const refusalLifetime = 10 * time.Second
+// rejectionLifetime is how long the status shows a refused peer, which reconnects several times a second.
+const rejectionLifetime = 10 * time.Second
 
 const expiryCheckInterval = 2 * time.Second
 
@@ -34,14 +34,14 @@ type membership struct {
 	// generations holds, by node name, the highest generation of a verified certificate. With it, a node that has not
 	// reloaded the cluster file refuses a replaced machine as soon as it meets the replacement.
 	generations map[string]uint64
-	// refusalTimes holds, by cause, when this node last refused a peer.
-	refusalTimes map[string]time.Time
+	// rejectionTimes holds, by cause, when this node last refused a peer.
+	rejectionTimes map[string]time.Time
 	// exclusions holds, by sequencer replica, why it refused this node. Its next acceptance removes the entry.
 	exclusions map[string]error
 }
 
 func newMembership() membership {
-	return membership{getTime: time.Now, generations: map[string]uint64{}, refusalTimes: map[string]time.Time{}, exclusions: map[string]error{}}
+	return membership{getTime: time.Now, generations: map[string]uint64{}, rejectionTimes: map[string]time.Time{}, exclusions: map[string]error{}}
 }
 
 // authorizePeer is the rpc.Authorizer of both directions.
@@ -61,11 +61,11 @@ func (n *node) authorizePeer(chain []*x509.Certificate) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err := n.currentConfig.Load().Cluster.CheckIdentity(identity, m.generations[identity.Name]); err != nil {
-		if time.Since(m.refusalTimes[err.Error()]) > refusalLifetime {
+		if time.Since(m.rejectionTimes[err.Error()]) > rejectionLifetime {
 			n.logger.Warn("refusing a peer", "error", err)
 			go n.spoolRecord(audit.NewNodeRecord(audit.KindPeerRejected, nil, err))
 		}
-		m.refusalTimes[err.Error()] = time.Now()
+		m.rejectionTimes[err.Error()] = time.Now()
 		return rpc.NotMemberError(err.Error())
 	}
 	if identity.Generation > m.generations[identity.Name] {
@@ -154,8 +154,8 @@ func (n *node) applyMembershipStatus(status *nodeapi.RoleStatus) {
 	m := &n.membership
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, cause := range slices.Sorted(maps.Keys(m.refusalTimes)) {
-		if time.Since(m.refusalTimes[cause]) <= refusalLifetime {
+	for _, cause := range slices.Sorted(maps.Keys(m.rejectionTimes)) {
+		if time.Since(m.rejectionTimes[cause]) <= rejectionLifetime {
 			status.Warnings = append(slices.Clip(status.Warnings), "refuses a running node: "+cause)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 )
 
 func convertToGauge(value bool) float64 {

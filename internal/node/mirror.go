@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 	"heliotrope.example/mtca/mtc"
 )
@@ -31,7 +31,7 @@ func (n *node) startMirror() (*role, error) {
 		status, err := server.DiscardPending(request.Origin)
 		return &status, err
 	})
-	mirror.OverrideLogFloors.Handle(n.admin, func(_ context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
+	mirror.OverrideMinimumSizes.Handle(n.admin, func(_ context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
 		return &admin.Empty{}, server.OverrideFloor(request.Origins...)
 	})
 	n.startMaintenance(func() []maintenance.Log { return n.listMirrorMaintenance(server, *cas.Load()) })

@@ -20,11 +20,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/hugepages"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/socketloop"
@@ -66,7 +66,7 @@ type node struct {
 	membership       membership
 	failures         chan error
 	stopMaintenance  func() // set by startMaintenance
-	ownerDamage      error  // set by handleCorruptOwner
+	ownerCorruption  error  // set by handleCorruptOwner
 
 	reloadMutex   sync.Mutex
 	currentConfig atomic.Pointer[config.Node]           // as of the last reload

@@ -191,8 +191,8 @@ func checkTarget(store *tilestore.Store, target logstore.Target) error {
 	return err
 }
 
-// lacksUnexpiredBatches reports whether the entry before the first batch file is unexpired, so that no command has deleted its record.
-func (n *node) lacksUnexpiredBatches(log storedLog, store *tilestore.Store) bool {
+// isMissingUnexpiredBatches reports whether the entry before the first batch file is unexpired, so that no command has deleted its record.
+func (n *node) isMissingUnexpiredBatches(log storedLog, store *tilestore.Store) bool {
 	start, err := logstore.FindBatchStart(vfs.Default, n.getLogStoreOptions().Directory, log.number)
 	if start = min(start, store.Size()); err != nil || start == 0 {
 		return false
@@ -228,6 +228,6 @@ func (n *node) checkTiles(ctx context.Context, log storedLog, target *logstore.T
 	root, rootErr := store.Root(store.Size())
 	logReport.Root = root
 	report.Logs = append(report.Logs, logReport)
-	target.MayHaveLaterDeletions = target.MayHaveLaterDeletions && !n.lacksUnexpiredBatches(log, store)
+	target.MayHaveLaterDeletions = target.MayHaveLaterDeletions && !n.isMissingUnexpiredBatches(log, store)
 	return errors.Join(err, rootErr, checkTarget(store, *target))
 }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/testutil"
 )

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net/http"
 
-	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"

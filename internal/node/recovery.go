@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/mirror"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -44,7 +44,7 @@ func (n *node) registerRecovery(replica *raftgroup.Replica, sequencer *sequencer
 		}
 		return &nodeapi.RecoveryReply{Sentences: results}, err
 	})
-	mirror.OverrideLogFloors.Handle(n.admin, func(context.Context, *mirror.OverrideRequest) (*admin.Empty, error) {
+	mirror.OverrideMinimumSizes.Handle(n.admin, func(context.Context, *mirror.OverrideRequest) (*admin.Empty, error) {
 		return nil, fmt.Errorf(`%w: override-floor is for mirrors; on a replica, run "mtca admin recover"`, rpc.ErrRejected)
 	})
 }

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
 // isReloadable reports whether a change of key takes effect without a restart.

@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -27,7 +27,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(n.config.Cluster, false), AppendPeers: n.getRaftPeers(n.config.Cluster, true),
 		VoterCount: n.config.Cluster.CountVoters(n.config.Member.Group),
-		Mux:        n.mux, Logger: n.logger, Registerer: n.getCARegisterer(), DiscardedDamage: n.ownerDamage,
+		Mux:        n.mux, Logger: n.logger, Registerer: n.getCARegisterer(), DiscardedCorruption: n.ownerCorruption,
 		TunePebble: n.tunePebble, Archive: n.walArchive,
 		Limits: raftgroup.Limits{ArchiveSnapshotEntries: maxArchivedEntries / uint64(len(n.config.Cluster.ListGroups()))},
 	}

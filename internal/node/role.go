@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
 )

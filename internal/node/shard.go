@@ -1,8 +1,8 @@
 package node
 
 import (
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/shard"
 )
 

@@ -4,9 +4,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/profile"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/validation"
 )
 

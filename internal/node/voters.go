@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/raftgroup"
 )
 

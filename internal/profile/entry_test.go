@@ -121,7 +121,7 @@ func BenchmarkBuildEntry(b *testing.B) {
 	}
 }
 
-func TestRemovedProfileIsRefusedAtFinalization(t *testing.T) {
+func TestRemovedProfileIsRejectedAtFinalization(t *testing.T) {
 	policy := newPolicy(t, Config{Profiles: map[string]Profile{"standard": {LifetimeHours: 24}}})
 	_, err := policy.BuildEntry("short", newIdentifiers("a.com"), marshalKey(newP256Key()), testTime)
 	problem, _ := errors.AsType[*acme.Problem](err)

@@ -57,7 +57,7 @@ func TestOnlyTheLatestMachineOfANodeIsAMember(t *testing.T) {
 	checkError("a mirror", err, `cannot replace "mirror-1"`)
 }
 
-func TestUpdateRepairsAClusterThatIsNowRefused(t *testing.T) {
+func TestUpdateRepairsAClusterThatIsNowRejected(t *testing.T) {
 	unsafe := loadExample(t)
 	unsafe.Sequencer.Replicas[1].Address = "node1.ca.example.com:7401"
 	unsafe.Sequencer.Replicas[2].Address = "node1.ca.example.com:7402"
@@ -96,7 +96,7 @@ func TestLogKeepsEveryURLThatCertificatesName(t *testing.T) {
 	}
 }
 
-func TestUpdateRefusesExchangedReplicas(t *testing.T) {
+func TestUpdateRejectsSwappedReplicas(t *testing.T) {
 	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
 	cluster.Sequencer.Replicas, cluster.Shards[0].Replicas = cluster.Shards[0].Replicas, cluster.Sequencer.Replicas
 	if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), "which belonged to sequencer-1") {
@@ -114,7 +114,7 @@ func TestPublishedQuorumGrowsWithTheMirrors(t *testing.T) {
 	}
 }
 
-func TestUpdateRefusesTheRemovalOfAFrontendThatIsNotLast(t *testing.T) {
+func TestUpdateRejectsTheRemovalOfAFrontendThatIsNotLast(t *testing.T) {
 	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
 	cluster.Frontends = cluster.Frontends[1:]
 	if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), "which belonged to frontend-2") {
@@ -144,7 +144,7 @@ func TestUpdateLeavesTheSequencerThePublishedPolicy(t *testing.T) {
 	}
 }
 
-func TestUpdateRefusesAStandbyShardThatHoldsAccounts(t *testing.T) {
+func TestUpdateRejectsAStandbyShardThatStoresAccounts(t *testing.T) {
 	directory, cluster := createCluster(t, loadExampleWithTwoShards(t)), loadExampleWithTwoShards(t)
 	cluster.Shards[1].Standby = true
 	testutil.RequireNoError(t, cluster.Check())
@@ -201,7 +201,7 @@ func TestUpdateRejectsAKeyFileForAnExistingKey(t *testing.T) {
 	}
 }
 
-func TestUpdateRefusesAnotherDataRoot(t *testing.T) {
+func TestUpdateRejectsAnotherDataRoot(t *testing.T) {
 	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
 	cluster.DataRoot = "/srv/mtca"
 	if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), "data_root") {

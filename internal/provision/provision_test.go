@@ -38,7 +38,7 @@ func createCluster(t *testing.T, cluster *config.Cluster) (directory string) {
 	return directory
 }
 
-func TestSecretsArePrivateAndOnlySequencersHoldTheCAKey(t *testing.T) {
+func TestSecretsArePrivateAndOnlySequencersStoreTheCAKey(t *testing.T) {
 	directory := createCluster(t, loadExample(t))
 	files := testutil.ReadTree(t, directory)
 	var holders []string
@@ -111,7 +111,7 @@ func TestExternalMirrorIsTrustedButGetsNoDirectory(t *testing.T) {
 	}
 }
 
-func TestRefusedChangeWritesNothing(t *testing.T) {
+func TestRejectedChangeWritesNothing(t *testing.T) {
 	directory := createCluster(t, loadExample(t))
 	if _, err := RotateInternalTLS(directory, AddRoot); err != nil {
 		t.Fatal(err)

@@ -36,7 +36,7 @@ type Server struct {
 func NewServer(listener *connectionlimit.Listener, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{handler: handler, listener: listener, logger: logger}
 	s.inner = &fasthttp.Server{
-		Handler: s.serveRequest, ErrorHandler: refuseRequest,
+		Handler: s.serveRequest, ErrorHandler: rejectRequest,
 		Concurrency: math.MaxInt32, // listener bounds the connections
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ReadBufferSize: maxRequestSize, WriteBufferSize: writeBufferSize, MaxRequestBodySize: maxRequestSize,
@@ -74,7 +74,7 @@ func (s *Server) serveRequest(ctx *fasthttp.RequestCtx) {
 	// No Handler reads a body, and fasthttp would take one with the coding "identity" for the next request.
 	if hasTransferEncoding(ctx.Request.Header.RawHeaders()) {
 		ctx.SetConnectionClose()
-		refuseRequest(ctx, fasthttp.ErrUnsupportedTransferEncoding)
+		rejectRequest(ctx, fasthttp.ErrUnsupportedTransferEncoding)
 		return
 	}
 	var response Response
@@ -98,8 +98,8 @@ func hasTransferEncoding(fields []byte) bool {
 	return false
 }
 
-// refuseRequest answers a request that could not be read.
-func refuseRequest(ctx *fasthttp.RequestCtx, err error) {
+// rejectRequest answers a request that could not be read.
+func rejectRequest(ctx *fasthttp.RequestCtx, err error) {
 	status := http.StatusBadRequest
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		status = http.StatusRequestHeaderFieldsTooLarge

@@ -117,7 +117,7 @@ func TestBothServersGiveTheSameResponses(t *testing.T) {
 	})
 }
 
-func TestLargestHolderOfUnreadResponsesIsEvicted(t *testing.T) {
+func TestLargestConsumerOfUnreadResponsesIsEvicted(t *testing.T) {
 	large := bytes.Repeat([]byte("x"), 16<<20)
 	handler := func(Request) Response {
 		response := NewResponse("text/plain", CacheNever, large)

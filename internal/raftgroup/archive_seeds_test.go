@@ -91,8 +91,8 @@ func (h panicHandler) Write(line []byte) (int, error) {
 }
 
 func startArchiveModel(t *testing.T, seed uint64) *archiveModel {
-	var world *simenv.World
-	world = simenv.NewWorld(seed, slog.NewTextHandler(panicHandler{t}, &slog.HandlerOptions{
+	var world *simenv.Environment
+	world = simenv.NewEnvironment(seed, slog.NewTextHandler(panicHandler{t}, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration(slog.TimeKey, world.Elapsed())
@@ -103,8 +103,8 @@ func startArchiveModel(t *testing.T, seed uint64) *archiveModel {
 	t.Cleanup(world.Close)
 	replicaCount, archive := 3+2*world.Random.IntN(2), simenv.NewArchiveServer()
 	m := &archiveModel{testGroup: addTestGroup(t, world, "replica-", replicaCount), clone: addTestGroup(t, world, "clone-", replicaCount)}
-	retainedLogBytes, defersNotices := int64(1<<10)<<world.Random.IntN(6), world.DrawChance(0.5)
-	if replicaCount == 5 && world.DrawChance(0.6) {
+	retainedLogBytes, defersNotices := int64(1<<10)<<world.Random.IntN(6), world.SampleChance(0.5)
+	if replicaCount == 5 && world.SampleChance(0.6) {
 		m.file = groupFile{5, 3 + 2*world.Random.IntN(2)}
 	}
 	for _, g := range []*testGroup{m.testGroup, m.clone} {
@@ -123,7 +123,7 @@ func startArchiveModel(t *testing.T, seed uint64) *archiveModel {
 	return m
 }
 
-func drawElement[T any](m *archiveModel, elements []T) T {
+func sampleElement[T any](m *archiveModel, elements []T) T {
 	return elements[m.Random.IntN(len(elements))]
 }
 
@@ -141,7 +141,7 @@ func (m *archiveModel) sendRequests() {
 			continue
 		}
 		command, minimumCount := fmt.Sprint(member.Name, " at ", m.Elapsed()), m.acknowledgedCount
-		if m.DrawChance(0.5) {
+		if m.SampleChance(0.5) {
 			p.Post(func() {
 				replica.Propose([]byte(command), func(result any, err error) {
 					if err == nil && !m.isLossPossible {
@@ -165,33 +165,33 @@ func (m *archiveModel) sendRequests() {
 func (m *archiveModel) runFaults(inject func(*testMember)) {
 	lateProbability, faultProbability := m.Random.Float64()*0.2, 0.01+m.Random.Float64()*0.08
 	m.archive.InterceptCreate = func(_, _ string, deliver func()) bool {
-		isLate := m.DrawChance(lateProbability)
+		isLate := m.SampleChance(lateProbability)
 		if isLate {
 			m.lateCreates = append(m.lateCreates, deliver)
 		}
 		return isLate
 	}
-	for endTime := m.Elapsed() + m.DrawDuration(15*time.Second); m.Elapsed() < endTime; m.Run(m.DrawDuration(60 * time.Millisecond)) {
+	for endTime := m.Elapsed() + m.SampleDuration(15*time.Second); m.Elapsed() < endTime; m.Run(m.SampleDuration(60 * time.Millisecond)) {
 		m.sendRequests()
-		if len(m.lateCreates) > 0 && m.DrawChance(0.1) {
+		if len(m.lateCreates) > 0 && m.SampleChance(0.1) {
 			index := len(m.lateCreates) - 1 - m.Random.IntN(1+m.Random.IntN(len(m.lateCreates)))
 			m.lateCreates[index]()
 			m.lateCreates = slices.Delete(m.lateCreates, index, index+1)
 		}
-		if m.DrawChance(0.02) {
+		if m.SampleChance(0.02) {
 			m.diskBackups, m.storeBackups = append(m.diskBackups, m.cloneDisks()), append(m.storeBackups, m.archive.Store.Clone())
 		}
-		if m.file.listedCount != 0 && m.DrawChance(0.02) {
+		if m.file.listedCount != 0 && m.SampleChance(0.02) {
 			m.changeFile()
 		}
-		if !m.DrawChance(faultProbability) {
+		if !m.SampleChance(faultProbability) {
 			continue
 		}
-		member := drawElement(m, m.members)
-		if leader := m.findLeader(); leader != nil && m.DrawChance(0.4) {
+		member := sampleElement(m, m.members)
+		if leader := m.findLeader(); leader != nil && m.SampleChance(0.4) {
 			member = leader
 		}
-		if m.DrawChance(0.4) {
+		if m.SampleChance(0.4) {
 			inject(member)
 		} else {
 			m.injectTransientFault(member)
@@ -216,21 +216,21 @@ func (m *archiveModel) changeFile() {
 	m.file.voterCount = 8 - m.file.voterCount
 	m.logFault(fmt.Sprint(m.file.voterCount, " voters"), m.members[0])
 	for _, member := range m.members {
-		m.After(m.DrawDuration(500*time.Millisecond), func() { m.loadFile(member, m.file) })
+		m.After(m.SampleDuration(500*time.Millisecond), func() { m.loadFile(member, m.file) })
 	}
 }
 
 // restoreDisk sometimes restores the other configuration too, until the next change or the end of the faults.
 func (m *archiveModel) restoreDisk(member *testMember, disk *simenv.Disk) {
 	m.logFault("old disk", member)
-	if member.file.listedCount != 0 && m.DrawChance(0.2) {
+	if member.file.listedCount != 0 && m.SampleChance(0.2) {
 		member.file.voterCount = 8 - member.file.voterCount
 	}
 	member.restartWithDisk(disk.Clone())
 }
 
 func (m *archiveModel) injectTransientFault(member *testMember) {
-	length := m.DrawDuration(4 * time.Second >> (2 * m.Random.IntN(3)))
+	length := m.SampleDuration(4 * time.Second >> (2 * m.Random.IntN(3)))
 	switch m.Random.IntN(5) {
 	case 0:
 		m.logFault("power loss", member)
@@ -240,7 +240,7 @@ func (m *archiveModel) injectTransientFault(member *testMember) {
 		m.logFault("power loss everywhere", member)
 		for _, member := range m.members {
 			member.CutPower()
-			m.After(m.DrawDuration(length), member.Start)
+			m.After(m.SampleDuration(length), member.Start)
 		}
 	case 2:
 		m.logFault("pause", member)
@@ -259,12 +259,12 @@ func (m *archiveModel) injectTransientFault(member *testMember) {
 
 // rollBackDisks gives each member of g a backup, with the given probability. They are of one age in half of the calls.
 func (m *archiveModel) rollBackDisks(g *testGroup, probability float64) {
-	disks, isMixed := drawElement(m, m.diskBackups), m.DrawChance(0.5)
+	disks, isMixed := sampleElement(m, m.diskBackups), m.SampleChance(0.5)
 	for i, member := range g.members {
 		if isMixed {
-			disks = drawElement(m, m.diskBackups)
+			disks = sampleElement(m, m.diskBackups)
 		}
-		if m.DrawChance(probability) {
+		if m.SampleChance(probability) {
 			m.restoreDisk(member, disks[i])
 		}
 	}
@@ -296,10 +296,10 @@ func (m *archiveModel) checkRepair() {
 // runRollbacks rolls any replicas back, and starts copies of the group, while the archive works.
 func (m *archiveModel) runRollbacks() {
 	m.runFaults(func(*testMember) {
-		if m.DrawChance(0.25) {
+		if m.SampleChance(0.25) {
 			m.rollBackDisks(m.clone, 1)
 		} else {
-			m.rollBackDisks(m.testGroup, drawElement(m, []float64{0.5, 1}))
+			m.rollBackDisks(m.testGroup, sampleElement(m, []float64{0.5, 1}))
 		}
 	})
 	m.checkRepair()
@@ -310,18 +310,18 @@ func (m *archiveModel) runArchiveFaults() {
 	m.isArchiveFaulty = true
 	defer func() { m.isArchiveFaulty = false }()
 	m.runFaults(func(member *testMember) {
-		if m.DrawChance(0.75) {
+		if m.SampleChance(0.75) {
 			m.injectArchiveFault(member)
 		} else if old := m.oldMember; old == nil || old == member || old.Process() != nil && old.replica.Status().Ready {
 			m.oldMember = member
-			m.restoreDisk(member, drawElement(m, m.diskBackups)[slices.Index(m.members, member)])
+			m.restoreDisk(member, sampleElement(m, m.diskBackups)[slices.Index(m.members, member)])
 		}
 	})
 	m.checkRepair()
 }
 
 func (m *archiveModel) injectArchiveFault(member *testMember) {
-	length := m.DrawDuration(8 * time.Second)
+	length := m.SampleDuration(8 * time.Second)
 	switch m.Random.IntN(5) {
 	case 0:
 		m.logFault("archive down", member)
@@ -338,7 +338,7 @@ func (m *archiveModel) injectArchiveFault(member *testMember) {
 		m.After(length, m.Heal)
 	case 3:
 		m.logFault("old archive", member)
-		m.archive.ReplaceStore(drawElement(m, m.storeBackups))
+		m.archive.ReplaceStore(sampleElement(m, m.storeBackups))
 	default:
 		if count := len(m.archive.Store.ListNames()); count > 0 {
 			m.logFault("corrupt archive", member)
@@ -352,11 +352,11 @@ func (m *archiveModel) runRecovery() {
 	m.isLossPossible, m.hasRecovered = true, true
 	m.runFaults(func(member *testMember) {
 		m.injectArchiveFault(member)
-		m.rollBackDisks(m.testGroup, drawElement(m, []float64{0.5, 1}))
+		m.rollBackDisks(m.testGroup, sampleElement(m, []float64{0.5, 1}))
 	})
 	for attempt := 1; ; attempt++ {
 		m.Run(6 * time.Second)
-		member := drawElement(m, m.members)
+		member := sampleElement(m, m.members)
 		if index := slices.IndexFunc(m.members, func(member *testMember) bool {
 			return strings.HasSuffix(member.replica.Status().Reason, OverrideAdvice)
 		}); index >= 0 {

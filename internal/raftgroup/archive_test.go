@@ -354,7 +354,7 @@ func TestLateAppendOfALostLeaderReplacesCommittedEntries(t *testing.T) {
 func TestCopiesOfAGroupShareOneHistory(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.commit(5)
-	clone := addTestGroup(t, g.World, "clone-", 3)
+	clone := addTestGroup(t, g.Environment, "clone-", 3)
 	clone.archive = g.archive
 	clone.restoreDisks(g.cloneDisks()...)
 	for range 5 {
@@ -456,7 +456,7 @@ func TestSnapshotFromTheArchiveDiscardsNoAcknowledgedEntry(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestLeaderThatAloneLacksTheArchiveHandsOver(t *testing.T) {
+func TestLeaderThatAloneIsMissingTheArchiveTransfersLeadership(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	leader, _ := g.splitRoles()
 	g.Block(leader.Name, simenv.ArchiveName)
@@ -466,7 +466,7 @@ func TestLeaderThatAloneLacksTheArchiveHandsOver(t *testing.T) {
 	g.checkArchiveHasEverything()
 }
 
-func TestOutageOfTheArchiveCausesNoHandover(t *testing.T) {
+func TestOutageOfTheArchiveCausesNoLeadershipTransfer(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	leader, _ := g.splitRoles()
 	term := leader.replica.Status().Term

@@ -205,7 +205,7 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
 		switch a.isCalling = false; {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
-		case errors.Is(err, walarchive.ErrDamaged):
+		case errors.Is(err, walarchive.ErrCorrupt):
 			a.snapshots.damage = err
 			a.recordArchiveError(err)
 		case err != nil:
@@ -264,10 +264,10 @@ func (a *archiver) examineHead() {
 	case head.Generation == 0:
 		a.startGeneration("the archive is empty", false)
 	case head.Generation < a.record.Generation:
-		a.startGeneration("the archive lacks the current generation", head.IsDamaged || relation > relationCompacted)
-	case head.IsDamaged && head.Generation == a.record.Generation && head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1):
+		a.startGeneration("the archive lacks the current generation", head.IsCorrupt || relation > relationCompacted)
+	case head.IsCorrupt && head.Generation == a.record.Generation && head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1):
 		a.startGeneration("the last object of the archive is damaged", false)
-	case head.IsDamaged || head.Generation > a.record.Generation || relation > relationCompacted:
+	case head.IsCorrupt || head.Generation > a.record.Generation || relation > relationCompacted:
 		a.yieldToArchive(head)
 	case damage != nil:
 		a.startGeneration(damage.Error(), false)

@@ -54,7 +54,7 @@ func (a *archiver) advanceSnapshots() {
 	case !u.isLocated:
 		a.locateSnapshot()
 	case u.generation != a.generation && a.generation != a.unfinishedGeneration:
-		a.reportArchiveDamage(errors.New("the snapshot in the archive is missing or corrupt"))
+		a.reportArchiveCorruption(errors.New("the snapshot in the archive is missing or corrupt"))
 	case u.generation != a.generation, u.isDue(&s.applied, &s.config.Limits):
 		a.uploadSnapshot()
 	case applied.IsActive:
@@ -74,8 +74,8 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed f
 	s.runArchiveCall(a.ctx, 0, call, func(err error) {
 		switch u.isCalling = false; {
 		case a.requiredIndex != requiredIndex:
-		case errors.Is(err, walarchive.ErrDamaged):
-			a.reportArchiveDamage(err)
+		case errors.Is(err, walarchive.ErrCorrupt):
+			a.reportArchiveCorruption(err)
 		case err != nil:
 			s.config.Logger.Warn("maintaining the archive failed", "error", err)
 			s.archiveHealth.cause = err.Error()
@@ -86,14 +86,14 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed f
 	})
 }
 
-func (a *archiver) reportArchiveDamage(damage error) {
+func (a *archiver) reportArchiveCorruption(damage error) {
 	a.phase, a.waitTicks, a.snapshots.damage = phaseLocating, archiveRetryTicks, damage
 }
 
 func (a *archiver) locateSnapshot() {
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) (err error) {
-		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrDamaged) {
+		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrCorrupt) {
 			return nil // advanceSnapshots treats it as missing.
 		}
 		return err

@@ -17,7 +17,7 @@ func (g *networkGroup) offerLoad(commandCount, rate int) []time.Duration {
 	leader := g.replicas[g.waitUntilReady()]
 	source, buffer := rand.NewChaCha8([32]byte{byte(leader.Status().Applied)}), make([]byte, 700)
 	latencies, finished, startTime := make([]time.Duration, 0, commandCount), make(chan struct{}), time.Now()
-	checkAnswer := func(err error) {
+	checkResponse := func(err error) {
 		if err != nil {
 			g.tb.Errorf("request failed: %v", err)
 		}
@@ -26,9 +26,9 @@ func (g *networkGroup) offerLoad(commandCount, rate int) []time.Duration {
 		command := buffer[:100+index*37%600]
 		_, _ = source.Read(command[:len(command)/2]) // The other half compresses.
 		clear(command[len(command)/2:])
-		leader.Read(checkAnswer)
+		leader.Read(checkResponse)
 		leader.Propose(command, func(_ any, err error) {
-			checkAnswer(err)
+			checkResponse(err)
 			latencies = append(latencies, time.Since(startTime)-time.Duration(index)*time.Second/time.Duration(rate))
 			if len(latencies) == commandCount {
 				close(finished)

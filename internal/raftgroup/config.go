@@ -67,7 +67,7 @@ type ExternalState interface {
 type ArchivedState interface {
 	// ExportExternal adds the external state that state refers to. It runs off the loop, concurrently with Apply.
 	ExportExternal(ctx context.Context, state pebble.Reader, writer *walarchive.SnapshotWriter) error
-	// ImportExternal is FetchExternal with source instead of a replica. An error that wraps walarchive.ErrDamaged is permanent.
+	// ImportExternal is FetchExternal with source instead of a replica. An error that wraps walarchive.ErrCorrupt is permanent.
 	ImportExternal(source *walarchive.Snapshot, state pebble.Reader, done func(error))
 }
 
@@ -99,8 +99,8 @@ var (
 
 // Config configures a replica.
 type Config struct {
-	// DiscardedDamage, unless it is nil, describes damage for which the caller has emptied Directory.
-	DiscardedDamage error
+	// DiscardedCorruption, unless it is nil, describes damage for which the caller has emptied Directory.
+	DiscardedCorruption error
 
 	Loop eventloop.Loop
 	FS   vfs.FS
@@ -119,7 +119,7 @@ type Config struct {
 	AppendPeers map[uint64]rpc.Caller
 	// Archive, unless it is nil, receives every entry before any replica applies it.
 	Archive *walarchive.Archive
-	// Preferred makes the leader hand over to this replica once it has kept up for Limits.HandoverDelay.
+	// Preferred makes the leader hand over to this replica once it has kept up for Limits.LeadershipTransferDelay.
 	Preferred bool
 	// ListDependency, unless it is nil, returns the replicas of the group named DependencyName, whose leader this
 	// group's leader calls. A replica that cannot reach it is unfit for CauseDependency.
@@ -159,8 +159,8 @@ type Limits struct {
 	RetainedLogBytes int64
 	// SnapshotChunkBytes is the size of one piece of a snapshot transfer (default 1 MiB).
 	SnapshotChunkBytes int
-	// HandoverDelay is how long the preferred replica must keep up before it leads (default 5 s).
-	HandoverDelay time.Duration
+	// LeadershipTransferDelay is how long the preferred replica must keep up before it leads (default 5 s).
+	LeadershipTransferDelay time.Duration
 	// ArchiveSnapshotBytes is the least amount of log between two snapshots in the archive (default 64 MiB).
 	ArchiveSnapshotBytes uint64
 	// ArchiveSnapshotEntries is the number of entries after which a snapshot is due whatever the size of the state (default 500,000).
@@ -169,11 +169,11 @@ type Limits struct {
 
 func (c Config) applyDefaults() Config {
 	c.Limits = Limits{
-		MaxLinger:          cmp.Or(c.Limits.MaxLinger, 20*time.Millisecond),
-		SegmentBytes:       cmp.Or(c.Limits.SegmentBytes, 16<<20),
-		RetainedLogBytes:   cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
-		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
-		HandoverDelay:      cmp.Or(c.Limits.HandoverDelay, 5*time.Second),
+		MaxLinger:               cmp.Or(c.Limits.MaxLinger, 20*time.Millisecond),
+		SegmentBytes:            cmp.Or(c.Limits.SegmentBytes, 16<<20),
+		RetainedLogBytes:        cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
+		SnapshotChunkBytes:      cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
+		LeadershipTransferDelay: cmp.Or(c.Limits.LeadershipTransferDelay, 5*time.Second),
 
 		ArchiveSnapshotBytes:   cmp.Or(c.Limits.ArchiveSnapshotBytes, 64<<20),
 		ArchiveSnapshotEntries: cmp.Or(c.Limits.ArchiveSnapshotEntries, 500_000),

@@ -66,7 +66,7 @@ func (rule *restartRule) summarizeRound() (summary roundSummary) {
 		}
 		if !current.Waiting && s.isVoter(id) {
 			summary.joinedCount++
-			if !current.IsBelowFloor {
+			if !current.IsBelowMinimumPosition {
 				summary.atFloorCount++
 			}
 		}

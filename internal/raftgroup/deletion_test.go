@@ -103,7 +103,7 @@ func TestFilesDeletedOnAllReplicasLoseNoCommand(t *testing.T) {
 	}
 }
 
-func TestFilesDeletedOnAllReplicasWithoutAnArchiveAreNoSilentLoss(t *testing.T) {
+func TestFilesDeletedOnAllReplicasWithoutAnArchiveAreNoUndetectedLoss(t *testing.T) {
 	for _, test := range deletions {
 		for _, commandCount := range []int{2, 100} {
 			t.Run(fmt.Sprintf("%s/%s, %d commands", test.directory, test.pattern, commandCount), func(t *testing.T) {

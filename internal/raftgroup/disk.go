@@ -32,8 +32,8 @@ type disk struct {
 	fence  *statedb.Fence
 	marker *atomicfs.Marker
 	writer *wal.Writer
-	// damagedStatePath is set by openLogOnly.
-	damagedStatePath string
+	// corruptStatePath is set by openLogOnly.
+	corruptStatePath string
 	// selectedState is the database that marker names.
 	selectedState *stateStore
 
@@ -92,7 +92,7 @@ func (d *disk) openLogOnly() (*wal.Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.damagedStatePath = d.getStatePath(d.lastGeneration)
+	d.corruptStatePath = d.getStatePath(d.lastGeneration)
 	// createState needs the directory of the next generation, which an interrupted download may have left.
 	return log, d.removeOtherStates()
 }

@@ -143,7 +143,7 @@ func (s *session) writeChunk(d *download) {
 		switch {
 		case !isLast || s.download != d:
 		case s.isLogOnly:
-			s.replaceDamagedState(d)
+			s.replaceCorruptState(d)
 		default:
 			s.fetchExternalState(d)
 		}

@@ -36,8 +36,8 @@ const (
 // electionState replaces Raft's election timer, whose jitter cannot be seeded. Only a leader
 // ticks its RawNode.
 type electionState struct {
-	silentTicks  int
-	timeoutTicks int
+	unresponsiveTicks int
+	timeoutTicks      int
 	// leaderlessTerms counts the terms since a leader was known. It lengthens the timeout, so that
 	// an election ends even if disks are slower than electionTicks.
 	leaderlessTerms  int
@@ -87,28 +87,28 @@ func (s *session) stopNode(next func()) {
 }
 
 func (s *session) resetElectionTimer(tickCount int) {
-	s.election.silentTicks, s.election.timeoutTicks = 0, tickCount+s.config.Random.IntN(jitterTicks+1)
+	s.election.unresponsiveTicks, s.election.timeoutTicks = 0, tickCount+s.config.Random.IntN(jitterTicks+1)
 }
 
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
 		s.spares.countTick()
-		if s.tickQuorumSilence() {
+		if s.tickQuorumUnresponsiveness() {
 			s.resign()
 			return
 		}
 		s.archiver.countTick()
 		if age := s.getWriteAge(); age > stalledWriteTimeout {
-			s.transferToBestFollower(func(f leadership.Follower) bool { return age > 2*f.Fitness.Latency })
+			s.transferToBestFollower(func(f leadership.Follower) bool { return age > 2*f.Eligibility.Latency })
 		} else {
-			s.tickHandover()
+			s.tickLeadershipTransfer()
 			s.change.tick()
 		}
 		return
 	}
-	s.election.silentTicks++
-	if s.election.silentTicks == leaseTicks {
+	s.election.unresponsiveTicks++
+	if s.election.unresponsiveTicks == leaseTicks {
 		s.logIgnored(s.node.ForgetLeader())
 	}
 	timeoutTicks := s.election.timeoutTicks
@@ -116,17 +116,17 @@ func (s *session) tickElection() {
 		timeoutTicks += unfitTicks
 	}
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
-	if s.election.silentTicks >= timeoutTicks && !s.release.hasReleasedBacklog() {
+	if s.election.unresponsiveTicks >= timeoutTicks && !s.release.hasReleasedBacklog() {
 		s.campaign()
 	}
 }
 
-// tickQuorumSilence counts a tick of a leader, and reports whether no quorum has sent a message within resignTicks.
-func (s *session) tickQuorumSilence() (isQuorumSilent bool) {
+// tickQuorumUnresponsiveness counts a tick of a leader, and reports whether no quorum has sent a message within resignTicks.
+func (s *session) tickQuorumUnresponsiveness() (isQuorumUnresponsive bool) {
 	activeCount := 1
 	for _, id := range s.listVotingPeers() {
-		s.peers[id].silentTicks++
-		if s.peers[id].silentTicks <= resignTicks {
+		s.peers[id].unresponsiveTicks++
+		if s.peers[id].unresponsiveTicks <= resignTicks {
 			activeCount++
 		}
 	}
@@ -198,7 +198,7 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 // as that of preVote, and has the lower ID. If both granted the other's pre-vote, the vote would be
 // split, which costs another election timeout. A pre-vote that is dropped is repeated.
 func (s *session) winsTieAgainst(preVote *raftpb.Message) bool {
-	return s.election.silentTicks == 0 && s.config.ID < preVote.GetFrom() && s.node.BasicStatus().RaftState == raft.StatePreCandidate &&
+	return s.election.unresponsiveTicks == 0 && s.config.ID < preVote.GetFrom() && s.node.BasicStatus().RaftState == raft.StatePreCandidate &&
 		wal.Position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()} == s.log.GetLast()
 }
 

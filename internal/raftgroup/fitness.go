@@ -40,10 +40,10 @@ func (s *session) hasFitterPeer(exceptID uint64) bool {
 	})
 }
 
-func (s *session) getFitness() leadership.Fitness {
-	own := leadership.Fitness{Causes: s.replica.unfitCauses, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
-	own.LacksArchive = s.config.Archive != nil && !s.applied.Archive.IsActive && !s.archiveHealth.isReachable
-	if s.measurements.lacksQuorum {
+func (s *session) getEligibility() leadership.Eligibility {
+	own := leadership.Eligibility{Causes: s.replica.unfitCauses, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
+	own.IsMissingArchive = s.config.Archive != nil && !s.applied.Archive.IsActive && !s.archiveHealth.isReachable
+	if s.measurements.isMissingQuorum {
 		own.Causes |= leadership.CauseNoQuorum
 	}
 	return own

@@ -19,7 +19,7 @@ import (
 // slowLink delivers requests in order at bytesPerSecond, as a connection does.
 type slowLink struct {
 	rpc.Caller
-	world          *simenv.World
+	world          *simenv.Environment
 	bytesPerSecond int
 	busyUntil      time.Duration
 	byteCount      int
@@ -39,8 +39,8 @@ func startLinkedGroup(t *testing.T) *testGroup {
 		member.configure = func(config *Config) {
 			config.AppendPeers = make(map[uint64]rpc.Caller)
 			for id, peer := range config.Peers {
-				config.Peers[id] = &slowLink{Caller: peer, world: g.World, bytesPerSecond: 1 << 30}
-				config.AppendPeers[id] = &slowLink{Caller: peer, world: g.World, bytesPerSecond: 1 << 30}
+				config.Peers[id] = &slowLink{Caller: peer, world: g.Environment, bytesPerSecond: 1 << 30}
+				config.AppendPeers[id] = &slowLink{Caller: peer, world: g.Environment, bytesPerSecond: 1 << 30}
 			}
 		}
 	}
@@ -123,8 +123,8 @@ func TestFollowerWithALossyLinkDisturbsNothing(t *testing.T) {
 		if from != lossy && to != lossy {
 			return false
 		}
-		if g.DrawChance(0.1) {
-			g.After(g.DrawDuration(3*time.Second), deliver)
+		if g.SampleChance(0.1) {
+			g.After(g.SampleDuration(3*time.Second), deliver)
 		}
 		return true
 	}

@@ -65,7 +65,7 @@ type testMember struct {
 
 // testGroup is a simulated group with a short log.
 type testGroup struct {
-	*simenv.World
+	*simenv.Environment
 	t       *testing.T
 	members []*testMember
 	// acknowledged holds the commands that were committed, in order.
@@ -79,13 +79,13 @@ type testGroup struct {
 
 func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 	t.Helper()
-	world := simenv.NewWorld(1, slog.NewTextHandler(t.Output(), nil))
+	world := simenv.NewEnvironment(1, slog.NewTextHandler(t.Output(), nil))
 	t.Cleanup(world.Close)
 	return addTestGroup(t, world, "replica-", replicaCount)
 }
 
-func addTestGroup(t *testing.T, world *simenv.World, namePrefix string, replicaCount int) *testGroup {
-	g := &testGroup{World: world, t: t, retainedLogBytes: 2 << 10}
+func addTestGroup(t *testing.T, world *simenv.Environment, namePrefix string, replicaCount int) *testGroup {
+	g := &testGroup{Environment: world, t: t, retainedLogBytes: 2 << 10}
 	var names []string
 	for i := range replicaCount {
 		names = append(names, fmt.Sprint(namePrefix, i+1))

@@ -7,26 +7,26 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
 
-// tickHandover runs on a leader.
-func (s *session) tickHandover() {
+// tickLeadershipTransfer runs on a leader.
+func (s *session) tickLeadershipTransfer() {
 	if !s.serving && s.objection == "" || s.node.BasicStatus().LeadTransferee != raft.None {
 		s.handover.ResetTimers()
 		return
 	}
-	own := s.getFitness()
+	own := s.getEligibility()
 	selected := s.handover.SelectTransfer(&leadership.Observation{
 		Own: own, IsPreferred: s.config.Preferred, IsBusy: s.replica.isBusy(), LastIndex: s.last.Index, Followers: s.listEligibleFollowers(),
-		Now: s.config.Loop.Monotonic(), Interval: tickInterval, ProbeInterval: s.replica.GetProbeInterval(), PreferredDelay: s.config.Limits.HandoverDelay,
+		Now: s.config.Loop.Monotonic(), Interval: tickInterval, ProbeInterval: s.replica.GetProbeInterval(), PreferredDelay: s.config.Limits.LeadershipTransferDelay,
 	})
 	switch target := selected.Target; {
 	case target.ID == raft.None:
 		return
-	case selected.Deficit == leadership.DeficitNone:
+	case selected.Ineligibility == leadership.IneligibilityNone:
 		s.config.Logger.Info("handing over to the preferred replica", "replica", target.ID)
 	default:
-		s.config.Logger.Warn("handing over to a fitter replica", "replica", target.ID, "deficit", selected.Deficit.String(),
-			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Fitness.ClientCount,
-			"latency", own.Latency, "target_latency", target.Fitness.Latency)
+		s.config.Logger.Warn("handing over to a fitter replica", "replica", target.ID, "deficit", selected.Ineligibility.String(),
+			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Eligibility.ClientCount,
+			"latency", own.Latency, "target_latency", target.Eligibility.Latency)
 	}
 	s.transferTo(selected.Target.ID)
 }
@@ -36,7 +36,7 @@ func (s *session) listEligibleFollowers() (followers []leadership.Follower) {
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if peer := s.peers[id]; s.isPeerActive(id) && s.canLead(id) {
 			followers = append(followers, leadership.Follower{
-				ID: id, Fitness: peer.fitness, IsReady: peer.ready, IsPreferred: peer.preferred, AppliedIndex: peer.applied, MatchIndex: progress.Match,
+				ID: id, Eligibility: peer.fitness, IsReady: peer.ready, IsPreferred: peer.preferred, AppliedIndex: peer.applied, MatchIndex: progress.Match,
 			})
 		}
 	})

@@ -89,16 +89,16 @@ func TestTwoPreferredReplicasDoNotAlternate(t *testing.T) {
 func TestReplicaThatFailsAsLeaderIsTriedLessOften(t *testing.T) {
 	g := startTestGroup(t, 3)
 	_, followers := g.splitRoles()
-	preferred, handoverCount := followers[0], 0
+	preferred, leadershipTransferCount := followers[0], 0
 	preferred.restartAsPreferred(preferred.Disk)
 	for g.RunUntil(10*time.Minute-g.Elapsed(), func() bool { return preferred.list.leader }) {
-		handoverCount++
+		leadershipTransferCount++
 		preferred.Pause()
 		g.Run(2 * time.Second)
 		preferred.Resume()
 		g.checkConvergence()
 	}
-	if handoverCount < 5 || handoverCount > 12 {
-		t.Errorf("%d handovers in 10 minutes, expected 5 to 12", handoverCount)
+	if leadershipTransferCount < 5 || leadershipTransferCount > 12 {
+		t.Errorf("%d handovers in 10 minutes, expected 5 to 12", leadershipTransferCount)
 	}
 }

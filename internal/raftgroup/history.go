@@ -57,13 +57,13 @@ func (r *Replica) GetAppliedPosition() (term, index uint64) {
 	return r.session.applied.Position.Term, r.session.applied.Position.Index
 }
 
-// LacksEntry reports whether the applied state lacks an entry that any history of the group has committed.
-func (r *Replica) LacksEntry(term, index uint64) bool {
+// IsMissingEntry reports whether the applied state lacks an entry that any history of the group has committed.
+func (r *Replica) IsMissingEntry(term, index uint64) bool {
 	appliedTerm, appliedIndex := r.GetAppliedPosition()
 	return r.session == nil || term > appliedTerm || index > appliedIndex || excludesPosition(r.session.applied.Lineage, wal.Position{Term: term, Index: index})
 }
 
-// IsTermForgotten reports whether LacksEntry may miss an entry of term, because the lineage has dropped the start of the next history.
+// IsTermForgotten reports whether IsMissingEntry may miss an entry of term, because the lineage has dropped the start of the next history.
 func (r *Replica) IsTermForgotten(term uint64) bool {
 	if r.session == nil || len(r.session.applied.Lineage) < maxLineageLength {
 		return false

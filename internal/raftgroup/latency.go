@@ -11,9 +11,9 @@ import (
 type measurements struct {
 	session *session
 
-	clientCount int
-	latency     time.Duration
-	lacksQuorum bool
+	clientCount     int
+	latency         time.Duration
+	isMissingQuorum bool
 
 	appliedIndex uint64        // at the last tick
 	progressTime time.Duration // of the last tick at which appliedIndex had grown
@@ -49,7 +49,7 @@ func (m *measurements) tick() {
 	}
 	m.writeCount, m.writeTime = 0, 0
 	m.clientCount, m.latency = s.replica.clients.countActive(now), m.estimateLatency()
-	m.lacksQuorum = needsFollowers && !s.isMajority(1+len(s.listVotingPeers())-m.countUnreachablePeers())
+	m.isMissingQuorum = needsFollowers && !s.isMajority(1+len(s.listVotingPeers())-m.countUnreachablePeers())
 }
 
 // getWriteAge returns how long the log write in progress has lasted, or 0.

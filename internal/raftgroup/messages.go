@@ -56,9 +56,9 @@ type envelope struct {
 // peerStatus is what the choice of a leader and of the voters needs to know about the sender.
 type peerStatus struct {
 	// Preferred means that the sender has Config.Preferred and is ready.
-	Preferred bool
-	Fitness   leadership.Fitness
-	IsReady   bool
+	Preferred   bool
+	Eligibility leadership.Eligibility
+	IsReady     bool
 	// BackoffCount and LatencyBackoffCount are those of the sender's leadership.Policy.
 	BackoffCount        int
 	LatencyBackoffCount int
@@ -100,8 +100,8 @@ type report struct {
 	LogOnly bool
 	// Lineage is that of the log up to Last.
 	Lineage []historyStart
-	// IsBelowFloor means that the replica may still lack entries that it acknowledged before its start.
-	IsBelowFloor bool
+	// IsBelowMinimumPosition means that the replica may still lack entries that it acknowledged before its start.
+	IsBelowMinimumPosition bool
 	// ReleasedIndex is the last entry that the replica has applied, or that a suspension in its log may have released.
 	ReleasedIndex uint64
 	Membership    wal.Membership

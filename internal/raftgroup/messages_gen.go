@@ -1052,9 +1052,9 @@ func (z *peerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 6
 	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.Preferred)
-	o, err = z.Fitness.MarshalMsg(o)
+	o, err = z.Eligibility.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fitness")
+		err = msgp.WrapError(err, "Eligibility")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsReady)
@@ -1081,9 +1081,9 @@ func (z *peerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Fitness.UnmarshalMsg(bts)
+		bts, err = z.Eligibility.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fitness")
+			err = msgp.WrapError(err, "Eligibility")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1135,7 +1135,7 @@ func (z *peerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *peerStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Fitness.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s = 1 + msgp.BoolSize + z.Eligibility.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 
@@ -1278,7 +1278,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Lineage[za0001].Overridden)
 	}
-	o = msgp.AppendBool(o, z.IsBelowFloor)
+	o = msgp.AppendBool(o, z.IsBelowMinimumPosition)
 	o = msgp.AppendUint64(o, z.ReleasedIndex)
 	o, err = z.Membership.MarshalMsg(o)
 	if err != nil {
@@ -1416,9 +1416,9 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsBelowFloor, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsBelowMinimumPosition, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsBelowFloor")
+			err = msgp.WrapError(err, "IsBelowMinimumPosition")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -18,7 +18,7 @@ func (r *Replica) CheckBeforeOverride() error {
 	for r.Status().Reason == reasonOpening {
 		time.Sleep(tickInterval)
 	}
-	if damage := r.discardedDamage.Swap(nil); damage != nil {
+	if damage := r.discardedCorruption.Swap(nil); damage != nil {
 		return fmt.Errorf("the replica has started without damaged data (%w); unpack a complete backup, or repeat the command to continue without that data", *damage)
 	}
 	state := r.ShareState()

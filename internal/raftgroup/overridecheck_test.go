@@ -37,11 +37,11 @@ func TestOverrideDoesNotGiveUpAReplicaThatStopsLater(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestOverrideDoesNotGiveUpAReplicaThatFindsDamageLater(t *testing.T) {
+func TestOverrideDoesNotGiveUpAReplicaThatFindsCorruptionLater(t *testing.T) {
 	for _, overriddenIndex := range []int{0, 1} {
 		g := startCopyFromSurvivor(t, overriddenIndex)
 		g.members[0].Kill()
-		damageTables(g.members[0])
+		corruptTables(g.members[0])
 		g.members[0].Start()
 		g.checkWaitsForOperator(g.members[2])
 		requireErrorIs(t, g.requestOverride(g.members[2]), nil)
@@ -50,7 +50,7 @@ func TestOverrideDoesNotGiveUpAReplicaThatFindsDamageLater(t *testing.T) {
 	}
 }
 
-func TestDamagedBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
+func TestCorruptBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 	for name, damage := range map[string]func(*testGroup, *testMember){
 		"none": func(*testGroup, *testMember) {},
 		"record": func(_ *testGroup, member *testMember) {
@@ -74,21 +74,21 @@ func TestDamagedBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 				t.Fatalf("the first check returned %v", err)
 			}
 			requireErrorIs(t, restored.replica.CheckBeforeOverride(), nil)
-			if damageTables(restored); restored.replica.CheckBeforeOverride() == nil {
+			if corruptTables(restored); restored.replica.CheckBeforeOverride() == nil {
 				t.Error("the check passed with damaged tables")
 			}
 		})
 	}
 }
 
-func TestSecondStartRemembersTheDamageOfABackup(t *testing.T) {
+func TestSecondStartRemembersTheCorruptionOfABackup(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.commit(5)
 	restored := g.members[0]
 	g.cloneFlushedDisk(restored)
 	restored.Disk.FlipBit(slices.Max(listFilesWith(restored, "/log/")), 8*wal.RecordPrefixBytes)
 	g.startFromBackup(restored.Disk)
-	if g.Run(time.Second); restored.replica.discardedDamage.Load() == nil {
+	if g.Run(time.Second); restored.replica.discardedCorruption.Load() == nil {
 		t.Fatal("the first start has found no damage")
 	}
 	restored.restartWithDisk(restored.Disk)

@@ -179,7 +179,7 @@ func TestIdleLeaderHandsOverOnlyToFitterFollower(t *testing.T) {
 	g.waitUntil(10*time.Second, "the leader hands over", func() bool { return !preferred.list.leader })
 }
 
-func TestSlowLeaderHandsOverSoonAfterHandoversForReachability(t *testing.T) {
+func TestSlowLeaderTransfersLeadershipSoonAfterHandoversForReachability(t *testing.T) {
 	g := startProbedGroup(t, 3)
 	for range 2 {
 		leader, _ := g.splitRoles()

@@ -44,12 +44,12 @@ func (s *session) fail(cause error) {
 	}
 	isUnusable := storage.IsCorruption(cause) || errors.Is(cause, errOtherHistory)
 	r.unusable = &unusableDisk{lossReport: report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}}
-	isStateDamaged := errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)
+	isStateCorrupt := errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)
 	switch {
-	case isStateDamaged && s.opened:
+	case isStateCorrupt && s.opened:
 		r.haltedReport = s.makeReport()
 		r.haltedReport.LogOnly = true
-	case isStateDamaged:
+	case isStateCorrupt:
 		r.haltedReport = nil // until openLogOnly has read the log
 	case isUnusable:
 		r.haltedReport = new(r.unusable.lossReport)
@@ -72,7 +72,7 @@ func (s *session) fail(cause error) {
 	}
 	s.releaseInBackground(func() {
 		switch {
-		case isStateDamaged:
+		case isStateCorrupt:
 			r.openLogOnly()
 		case isUnusable:
 			r.awaitHealthyGroup(r.unusable)
@@ -150,7 +150,7 @@ func (r *Replica) awaitYieldingPeers(unusable *unusableDisk) {
 // callPeers calls method on all other replicas, and then done with the successful answers by ID.
 func (r *Replica) callPeers(method *rpc.Method[address, report], done func(map[uint64]*report)) {
 	answers, awaitedCount := make(map[uint64]*report), len(r.peerIDs)+1
-	countAnswer := func() {
+	countResponse := func() {
 		if awaitedCount--; awaitedCount == 0 {
 			done(answers)
 		}
@@ -161,11 +161,11 @@ func (r *Replica) callPeers(method *rpc.Method[address, report], done func(map[u
 				if err == nil {
 					answers[id] = answer
 				}
-				countAnswer()
+				countResponse()
 			})
 		})
 	}
-	countAnswer()
+	countResponse()
 }
 
 // handleUnhealthyGroup tries to make use of the disk whenever the others have had time to elect a leader.
@@ -195,7 +195,7 @@ func (r *Replica) replaceDiskFromArchive(isNeeded func() bool) {
 	var head walarchive.Head
 	var err error
 	r.config.Loop.Go(func() { head, err = r.config.Archive.FindHead(ctx) }, func() {
-		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsDamaged && !r.stopped && isNeeded() && !r.hasReplacedDisk.Swap(true) {
+		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsCorrupt && !r.stopped && isNeeded() && !r.hasReplacedDisk.Swap(true) {
 			r.endRecovery(func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) })
 		}
 	})

@@ -106,12 +106,12 @@ func TestFlippedBitInAnyFileIsRepaired(t *testing.T) {
 func TestEntriesAfterTheLossOfTheOnlySegmentAreKept(t *testing.T) {
 	g := startTestGroup(t, 3)
 	member := g.members[0]
-	const damagedPath = "/data/raft/log/0000000000000014.log"
-	if err := member.Process().FS.Rename("/data/raft/log/0000000000000001.log", damagedPath); err != nil {
+	const corruptPath = "/data/raft/log/0000000000000014.log"
+	if err := member.Process().FS.Rename("/data/raft/log/0000000000000001.log", corruptPath); err != nil {
 		t.Fatal(err)
 	}
 	member.Kill()
-	member.Disk.FlipBit(damagedPath, 0)
+	member.Disk.FlipBit(corruptPath, 0)
 	g.startAll()
 	g.commit(3)
 	g.checkConvergence()
@@ -160,7 +160,7 @@ func TestPanicInCallbackReopensTheReplica(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestNewerFormatIsRefusedAndKept(t *testing.T) {
+func TestNewerFormatIsRejectedAndKept(t *testing.T) {
 	g := startTestGroup(t, 3)
 	member := g.members[0]
 	if err := member.Process().FS.Rename("/data/raft/marker.state.000001.v1-1", "/data/raft/marker.state.000001.v2-1"); err != nil {

@@ -143,7 +143,7 @@ func (p *replayer) describeArchive() string {
 
 // findReplayProblem returns why a replay cannot reach head, as far as that is known, or "".
 func (p *replayer) findReplayProblem(head walarchive.Head) string {
-	if !head.IsDamaged && p.session.relateEntry(head.Last) == relationConflicting && !p.isSupersededBy(head.Generation) && !p.isUncheckedBeyond(head) {
+	if !head.IsCorrupt && p.session.relateEntry(head.Last) == relationConflicting && !p.isSupersededBy(head.Generation) && !p.isUncheckedBeyond(head) {
 		return replayProblemPrefix + p.makeConflictError(head).Error()
 	}
 	if result := p.result; result != nil && result.head == head && p.session.config.Loop.Monotonic()-result.time < replayProblemLifetime {
@@ -204,7 +204,7 @@ func (p *replayer) hasArchiveHead(head walarchive.Head) bool {
 	switch {
 	case head.Generation == 0 || head.Generation < max(s.applied.Archive.Generation, p.reportedGeneration):
 		return true
-	case head.IsDamaged:
+	case head.IsCorrupt:
 		return false
 	}
 	return head.Generation <= record.Generation && s.relateEntry(head.Last) <= relationCompacted
@@ -223,10 +223,10 @@ func (p *replayer) continueReplay(run *replayRun) {
 		p.finishReplay(run, nil)
 	case applied.Index >= p.getLastReplayedIndex():
 		p.finishReplay(run, errEntriesDiscarded)
-	case !head.IsDamaged && run.generation == head.Generation && s.relateEntry(head.Last) == relationConflicting:
+	case !head.IsCorrupt && run.generation == head.Generation && s.relateEntry(head.Last) == relationConflicting:
 		p.resolveArchiveConflict(run)
-	case head.IsDamaged && run.generation == head.Generation && s.applied.Archive.Generation == head.Generation && applied.Index+1 >= head.FirstIndex:
-		p.finishReplay(run, fmt.Errorf("%w: its last object, from index %d", walarchive.ErrDamaged, head.FirstIndex))
+	case head.IsCorrupt && run.generation == head.Generation && s.applied.Archive.Generation == head.Generation && applied.Index+1 >= head.FirstIndex:
+		p.finishReplay(run, fmt.Errorf("%w: its last object, from index %d", walarchive.ErrCorrupt, head.FirstIndex))
 	default:
 		p.replayLog(run)
 	}
@@ -244,7 +244,7 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 	case err == nil:
 		s.config.Logger.Info("the replica has all entries of the archive", "last", s.last)
 		p.recordReplayResult(run.head, "")
-	case errors.Is(err, walarchive.ErrDamaged) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded):
+	case errors.Is(err, walarchive.ErrCorrupt) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded):
 		s.config.Logger.Error("replaying the archive failed", "error", err)
 		p.recordReplayResult(run.head, replayProblemPrefix+err.Error())
 	default:
@@ -273,7 +273,7 @@ func (p *replayer) isSupersededBy(generation uint64) bool {
 func (p *replayer) isUncheckedBeyond(head walarchive.Head) bool {
 	s := p.session
 	checker, isChecker := s.config.StateMachine.(HistoryChecker)
-	if !isChecker || head.IsDamaged || head.IsSuspended || s.applied.Archive.IsActive {
+	if !isChecker || head.IsCorrupt || head.IsSuspended || s.applied.Archive.IsActive {
 		return false
 	}
 	historyID, _ := s.replica.GetHistory()
@@ -306,7 +306,7 @@ func (p *replayer) replayLog(run *replayRun) {
 		batch, err = s.config.Archive.ReadLog(ctx, run.generation, applied.Index, maxReplayBatchBytes)
 		return err
 	}, func(err error) {
-		if errors.Is(err, walarchive.ErrPruned) || errors.Is(err, walarchive.ErrDamaged) {
+		if errors.Is(err, walarchive.ErrPruned) || errors.Is(err, walarchive.ErrCorrupt) {
 			p.replaySnapshot(run, err)
 			return
 		} else if err != nil {
@@ -364,7 +364,7 @@ func (p *replayer) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry)
 // replaySnapshot installs the archive's snapshot, because its log cannot be read from the applied entry on.
 func (p *replayer) replaySnapshot(run *replayRun, logError error) {
 	s := p.session
-	incomplete := fmt.Errorf("%w: it has no snapshot beyond index %d, and no log from there: %w", walarchive.ErrDamaged, s.applied.Position.Index, logError)
+	incomplete := fmt.Errorf("%w: it has no snapshot beyond index %d, and no log from there: %w", walarchive.ErrCorrupt, s.applied.Position.Index, logError)
 	var snapshot *walarchive.Snapshot
 	var applied *appliedRecord
 	s.runArchiveCall(s.ctx, replayReadTimeout, func(ctx context.Context) (err error) {
@@ -423,7 +423,7 @@ func (p *replayer) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive
 			p.prepareReplayedTerm(d.applied.Position.Term)
 			s.last, s.lineage = d.applied.Position, d.applied.Lineage
 			s.enqueueWrite(writeRequest{install: d, done: func() { s.post(func() { p.continueReplay(run) }) }})
-		case !errors.Is(err, walarchive.ErrDamaged) && (storage.IsCorruption(err) || errors.Is(err, storage.ErrStorage)):
+		case !errors.Is(err, walarchive.ErrCorrupt) && (storage.IsCorruption(err) || errors.Is(err, storage.ErrStorage)):
 			s.fail(err)
 		default:
 			s.abortDownload()

@@ -35,8 +35,8 @@ type Status struct {
 	Applied  uint64
 	// Reason says why Ready is false.
 	Reason string
-	// HasAppliedFloor means that the state includes all that was committed before the replica last opened its disk.
-	HasAppliedFloor bool
+	// HasAppliedMinimumPosition means that the state includes all that was committed before the replica last opened its disk.
+	HasAppliedMinimumPosition bool
 	// Archive is zero unless Raft has elected the replica.
 	Archive ArchiveStatus
 	Voters  VoterStatus
@@ -77,8 +77,8 @@ type Replica struct {
 	clients      clientSet
 	busyDeadline atomic.Int64               // the monotonic time until which the group counts as busy
 	sharedState  atomic.Pointer[stateStore] // the latest that was open
-	// discardedDamage describes damaged data without which the replica has started, until it is ready.
-	discardedDamage atomic.Pointer[error]
+	// discardedCorruption describes damaged data without which the replica has started, until it is ready.
+	discardedCorruption atomic.Pointer[error]
 
 	statusMutex sync.Mutex
 	status      Status
@@ -95,8 +95,8 @@ func Start(config Config) (*Replica, error) {
 	r.indexPeers()
 	r.metrics = newMetrics(config.Registerer, r.Status)
 	r.clients.deadlines = make(map[string]time.Duration)
-	if config.DiscardedDamage != nil {
-		r.discardedDamage.Store(&config.DiscardedDamage)
+	if config.DiscardedCorruption != nil {
+		r.discardedCorruption.Store(&config.DiscardedCorruption)
 	}
 	r.registerHandlers()
 	if config.ListDependency != nil {
@@ -221,7 +221,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) setStatus(status Status) {
 	if status.Ready {
-		r.discardedDamage.Store(nil)
+		r.discardedCorruption.Store(nil)
 		r.hasReplacedDisk.Store(false)
 		r.lastKeptIndex.Store(0)
 	}

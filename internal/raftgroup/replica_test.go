@@ -88,7 +88,7 @@ func TestStallOfAllReplicasKeepsTheLeader(t *testing.T) {
 	for range 20 {
 		for _, member := range g.members {
 			member.Pause()
-			g.After(3*time.Second+g.DrawDuration(300*time.Millisecond), member.Resume)
+			g.After(3*time.Second+g.SampleDuration(300*time.Millisecond), member.Resume)
 		}
 		g.Run(3500 * time.Millisecond)
 	}
@@ -154,7 +154,7 @@ func TestQueueIsBounded(t *testing.T) {
 	requireErrorIs(t, g.awaitOutcome(first), rpc.ErrNotLeader)
 }
 
-func TestReplicaOfAnotherGroupIsRefused(t *testing.T) {
+func TestReplicaOfAnotherGroupIsRejected(t *testing.T) {
 	g := startTestGroup(t, 3)
 	outcome := new(errPending)
 	request := &address{Group: "other", From: 2, To: 1}

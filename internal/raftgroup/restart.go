@@ -31,11 +31,11 @@ type restartRule struct {
 	// queries holds the current round. Each round starts after the session did, so its reports
 	// cover everything that the replica acknowledged before.
 	queries map[uint64]*peerQuery
-	// silentIDs are the replicas that did not answer the last round that gave no floor.
-	silentIDs []uint64
-	hasFloor  bool
-	floor     wal.Position // only decreases
-	atFloor   bool         // only becomes true
+	// unresponsiveIDs are the replicas that did not answer the last round that gave no floor.
+	unresponsiveIDs []uint64
+	hasFloor        bool
+	floor           wal.Position // only decreases
+	atFloor         bool         // only becomes true
 	// fenceTerm, unless it is 0, is the term that each report of the current round follows.
 	fenceTerm uint64
 	// minimumTerm is the highest fenceTerm of any replica. It need not be durable, because the next session joins above it too.
@@ -54,8 +54,8 @@ type restartRule struct {
 }
 
 const (
-	// A round does without a silent replica only after silentPeerTicks, because that deposes a leader.
-	silentPeerTicks = 10
+	// A round does without a silent replica only after unresponsivePeerTicks, because that deposes a leader.
+	unresponsivePeerTicks = 10
 	// maxUnseenTerms bounds how far the term of a candidate exceeds that of each replica whose pre-vote it has counted.
 	maxUnseenTerms = 2
 )
@@ -115,12 +115,12 @@ func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
 	})
 }
 
-// listSilentPeers returns the replicas whose reports the round still needs: the voters, the one that the next membership
+// listUnresponsivePeers returns the replicas whose reports the round still needs: the voters, the one that the next membership
 // may add, and those that should vote. Without a known membership that is every listed replica.
-func (rule *restartRule) listSilentPeers() (silentIDs []uint64) {
+func (rule *restartRule) listUnresponsivePeers() (unresponsiveIDs []uint64) {
 	s := rule.session
 	if rule.queries == nil {
-		return rule.silentIDs
+		return rule.unresponsiveIDs
 	}
 	known, awaitedCount := s.hardState.Membership, s.replica.getListedCount()
 	if known.IsGrowing {
@@ -130,22 +130,22 @@ func (rule *restartRule) listSilentPeers() (silentIDs []uint64) {
 	}
 	for id := uint64(1); id <= uint64(awaitedCount); id++ {
 		if query := rule.queries[id]; id != s.config.ID && (query == nil || query.report == nil) {
-			silentIDs = append(silentIDs, id)
+			unresponsiveIDs = append(unresponsiveIDs, id)
 		}
 	}
-	return silentIDs
+	return unresponsiveIDs
 }
 
 // isRoundComplete reports whether each replica has reported, need not report, or has failed to and may be left out.
-func (rule *restartRule) isRoundComplete(silentIDs []uint64) bool {
-	maySkipSilent := rule.overridden || rule.ageTicks > silentPeerTicks && rule.session.isMembershipSettled() && 2*len(silentIDs) <= rule.session.getVoterCount()-3
+func (rule *restartRule) isRoundComplete(unresponsiveIDs []uint64) bool {
+	maySkipUnresponsive := rule.overridden || rule.ageTicks > unresponsivePeerTicks && rule.session.isMembershipSettled() && 2*len(unresponsiveIDs) <= rule.session.getVoterCount()-3
 	for id, query := range rule.queries {
 		// After a loss, any listed replica may have the only data, or the override.
-		if query.report == nil && query.err == nil && (rule.overridden || rule.suspectsLoss || slices.Contains(silentIDs, id)) {
+		if query.report == nil && query.err == nil && (rule.overridden || rule.suspectsLoss || slices.Contains(unresponsiveIDs, id)) {
 			return false
 		}
 	}
-	return len(silentIDs) == 0 || maySkipSilent
+	return len(unresponsiveIDs) == 0 || maySkipUnresponsive
 }
 
 func (rule *restartRule) finishRound() {
@@ -153,17 +153,17 @@ func (rule *restartRule) finishRound() {
 	if rule.queries == nil || s.replay.run != nil {
 		return
 	}
-	silentCount := len(rule.listSilentPeers())
-	if !rule.isRoundComplete(rule.listSilentPeers()) {
-		if rule.ageTicks > silentPeerTicks && !rule.hasFloor && !s.isMembershipSettled() {
+	unresponsiveCount := len(rule.listUnresponsivePeers())
+	if !rule.isRoundComplete(rule.listUnresponsivePeers()) {
+		if rule.ageTicks > unresponsivePeerTicks && !rule.hasFloor && !s.isMembershipSettled() {
 			s.replay.hasConsultedArchive(new(rule.summarizeRound())) // The archive may have a membership that needs no silent replica.
 		}
 		return
 	}
 	summary := rule.summarizeRound()
-	if summary.isLossNew && silentCount > 0 ||
+	if summary.isLossNew && unresponsiveCount > 0 ||
 		!rule.hasFloor && !s.isMajority(summary.atFloorCount) && !s.replay.hasConsultedArchive(&summary) ||
-		silentCount > 0 && !rule.overridden && !rule.fencePeers(&summary, silentCount) {
+		unresponsiveCount > 0 && !rule.overridden && !rule.fencePeers(&summary, unresponsiveCount) {
 		rule.repeatRound()
 		return
 	}
@@ -197,14 +197,14 @@ func (rule *restartRule) repeatRound() {
 			rule.requestRejoinEntry(id, query)
 		}
 	}
-	rule.queries, rule.silentIDs = nil, rule.listSilentPeers()
+	rule.queries, rule.unresponsiveIDs = nil, rule.listUnresponsivePeers()
 }
 
-// fencePeers reports whether a round without silentCount replicas gives a floor. The first such round only tells which
+// fencePeers reports whether a round without unresponsiveCount replicas gives a floor. The first such round only tells which
 // terms the replica may have voted or acknowledged in: each has a quorum of pre-votes, and so is at most maxUnseenTerms
 // above a reported one. The replicas that answer a later round have left those terms, so no quorum remains in them.
-func (rule *restartRule) fencePeers(summary *roundSummary, silentCount int) (isFenced bool) {
-	if !summary.hasEntries || rule.session.isMajority(len(summary.lostIDs)+silentCount) && !rule.session.replay.isArchiveComplete(summary) ||
+func (rule *restartRule) fencePeers(summary *roundSummary, unresponsiveCount int) (isFenced bool) {
+	if !summary.hasEntries || rule.session.isMajority(len(summary.lostIDs)+unresponsiveCount) && !rule.session.replay.isArchiveComplete(summary) ||
 		rule.hasFloor && summary.highest.Last.Compare(rule.floor) >= 0 {
 		return false
 	}
@@ -313,7 +313,7 @@ func (s *session) makeReport() *report {
 	own := &report{
 		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
-		LogOnly: s.isLogOnly || s.repairing, IsBelowFloor: !s.restart.atFloor, Membership: s.hardState.Membership,
+		LogOnly: s.isLogOnly || s.repairing, IsBelowMinimumPosition: !s.restart.atFloor, Membership: s.hardState.Membership,
 	}
 	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.GetLast().Index)
 	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)

@@ -75,7 +75,7 @@ func TestAcknowledgmentDelayedPastRollbackIsHonored(t *testing.T) {
 	rolledBack.restartWithDisk(backup)
 	g.waitUntil(300*time.Millisecond, "only the leader has not reported", func() bool {
 		s := rolledBack.replica.session
-		return s != nil && (s.restart.hasFloor || len(s.restart.listSilentPeers()) == 1)
+		return s != nil && (s.restart.hasFloor || len(s.restart.listUnresponsivePeers()) == 1)
 	})
 	g.Run(50 * time.Millisecond)
 	for _, deliver := range delayed {
@@ -112,7 +112,7 @@ func TestStaleMatchIndexDoesNotCommitOldTail(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestFloorIsLoweredWhenItsOnlyHolderLosesItsDisk(t *testing.T) {
+func TestMinimumPositionIsLoweredWhenItsOnlyCopyLosesItsDisk(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.commit(2)
 	g.checkConvergence()
@@ -163,7 +163,7 @@ func TestErasedAndLaggingReplicasFormNoQuorum(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestReplicaBelowItsFloorDoesNotVote(t *testing.T) {
+func TestReplicaBelowItsMinimumPositionDoesNotVote(t *testing.T) {
 	g, stopped, erased, lagging := loseOnlyQuorum(t)
 	stopped.Start()
 	g.waitUntil(time.Second, "the erased replica has its floor", func() bool {
@@ -243,7 +243,7 @@ func TestFourOfFiveReplicasRestartTogether(t *testing.T) {
 	}
 }
 
-func TestSilentReplicaCountsAsLost(t *testing.T) {
+func TestUnresponsiveReplicaCountsAsLost(t *testing.T) {
 	g := startTestGroup(t, 5)
 	g.commit(5)
 	g.members[0].Kill()
@@ -255,7 +255,7 @@ func TestSilentReplicaCountsAsLost(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestSilentLeaderCommitsNothingWithAnAcknowledgmentFromBeforeARollback(t *testing.T) {
+func TestUnresponsiveLeaderCommitsNothingWithAnAcknowledgmentFromBeforeARollback(t *testing.T) {
 	g := startTestGroup(t, 5)
 	leader, followers := g.splitRoles()
 	rolledBack, late := followers[0], followers[1]

@@ -20,7 +20,7 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	backup := member.Disk.Clone()
 	tables := slices.DeleteFunc(backup.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	latentCount := 0
-	for name, bit := range g.drawBitOfEachBlock(backup, tables) {
+	for name, bit := range g.sampleBitOfEachBlock(backup, tables) {
 		damaged := backup.Clone()
 		damaged.FlipBit(name, bit)
 		member.restartWithDisk(damaged)
@@ -40,8 +40,8 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	}
 }
 
-// drawBitOfEachBlock yields a random bit of each 32 bytes of the named files. A filter block is twice as long.
-func (g *testGroup) drawBitOfEachBlock(disk *simenv.Disk, names []string) iter.Seq2[string, int] {
+// sampleBitOfEachBlock yields a random bit of each 32 bytes of the named files. A filter block is twice as long.
+func (g *testGroup) sampleBitOfEachBlock(disk *simenv.Disk, names []string) iter.Seq2[string, int] {
 	const stride = 32 * 8
 	return func(yield func(string, int) bool) {
 		for _, name := range names {

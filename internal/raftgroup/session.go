@@ -113,9 +113,9 @@ func (r *Replica) openSession() {
 	}, func() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
 		r.sharedState.Store(s.state)
-		if damage := s.disk.writer.DiscardedDamage; contents.hardState.IsCut {
+		if damage := s.disk.writer.DiscardedCorruption; contents.hardState.IsCut {
 			damage = cmp.Or(damage, errors.New("an earlier start has cut the log"))
-			r.discardedDamage.Store(&damage)
+			r.discardedCorruption.Store(&damage)
 		}
 		s.hardState, s.last = contents.hardState, contents.log.GetLast()
 		// A log that is known to lack applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
@@ -253,7 +253,7 @@ func (s *session) computeStatus() Status {
 	if s.opened {
 		status.Voters = s.change.getVoterStatus()
 	}
-	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.Compare(s.restart.floor) >= 0
+	status.HasAppliedMinimumPosition = s.restart.atFloor && s.applied.Position.Compare(s.restart.floor) >= 0
 	switch {
 	case s.isLogOnly:
 		status.Reason = "halted: " + s.replica.haltCause.Error()
@@ -268,7 +268,7 @@ func (s *session) computeStatus() Status {
 	case s.node == nil && s.replay.isNeeded && s.replay.result == nil:
 		status.Reason = "waiting for the archive; " + s.replay.describeArchive()
 	case s.node == nil:
-		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.restart.listSilentPeers())
+		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.restart.listUnresponsivePeers())
 	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
 		status.Reason = "waiting for all replicas to join the new group"
 	case s.download != nil && (!s.download.complete || s.leaderID != raft.None):

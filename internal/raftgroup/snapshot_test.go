@@ -237,7 +237,7 @@ func TestLogStaysBoundedWithADeadFollower(t *testing.T) {
 	}
 }
 
-func TestDamagedEntryInTransitIsDropped(t *testing.T) {
+func TestCorruptEntryInTransitIsDropped(t *testing.T) {
 	data := wal.FinishEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), 7), 0)
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
@@ -247,7 +247,7 @@ func TestDamagedEntryInTransitIsDropped(t *testing.T) {
 	}
 }
 
-func TestAnswerToAnEarlierTermCausesNoSnapshot(t *testing.T) {
+func TestResponseToAnEarlierTermCausesNoSnapshot(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, followers := g.splitRoles()
 	slow, term := followers[0], leader.replica.Status().Term

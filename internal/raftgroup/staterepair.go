@@ -69,9 +69,9 @@ func (s *session) canContinueFrom(applied *appliedRecord) bool {
 	return isContinued && !(&report{Applied: *applied}).supersedes(s.makeReport())
 }
 
-// replaceDamagedState reopens the disk with the state of a complete download. The damaged one is set aside, because
+// replaceCorruptState reopens the disk with the state of a complete download. The damaged one is set aside, because
 // it may be ahead of a log that was cut. A crash before the marker has moved repeats the repair.
-func (s *session) replaceDamagedState(d *download) {
+func (s *session) replaceCorruptState(d *download) {
 	if !s.canContinueFrom(&d.applied) {
 		s.failDownload(errors.New("the source has lost the state that it reported"))
 		return
@@ -79,12 +79,12 @@ func (s *session) replaceDamagedState(d *download) {
 	s.replica.unusable = nil
 	suffix := durablefile.MakeSupersededSuffix(s.config.Loop.Now())
 	s.runWork(func() error {
-		if err := durablefile.RenameWithSuffix(s.config.FS, s.disk.damagedStatePath, suffix); err != nil {
+		if err := durablefile.RenameWithSuffix(s.config.FS, s.disk.corruptStatePath, suffix); err != nil {
 			return err
 		}
 		return s.disk.selectState(d.state)
 	}, func() {
-		s.config.Logger.Warn("replaced the damaged state database", "position", d.applied.Position, "kept", s.disk.damagedStatePath+suffix)
+		s.config.Logger.Warn("replaced the damaged state database", "position", d.applied.Position, "kept", s.disk.corruptStatePath+suffix)
 		s.replica.hasReplacedState = true
 		s.replica.endRecovery(s.replica.openSession)
 	})

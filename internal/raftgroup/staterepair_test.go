@@ -14,18 +14,18 @@ import (
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
-func damageTables(member *testMember) {
+func corruptTables(member *testMember) {
 	for _, name := range listFilesWith(member, ".sst") {
 		member.Disk.FlipBit(name, 0)
 	}
 }
 
-func TestLogOfReplicaWithDamagedStateSurvivesSecondDiskFault(t *testing.T) {
+func TestLogOfReplicaWithCorruptStateSurvivesSecondDiskFault(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		for _, fault := range []string{"empty", "old", "damaged"} {
 			t.Run(fmt.Sprint(replicaCount, fault), func(t *testing.T) {
 				g, holders, lagging := commitOnMajority(t, replicaCount, replicaCount/2+1)
-				damageTables(holders[0])
+				corruptTables(holders[0])
 				for _, member := range holders[1:] {
 					switch fault {
 					case "empty":
@@ -33,7 +33,7 @@ func TestLogOfReplicaWithDamagedStateSurvivesSecondDiskFault(t *testing.T) {
 					case "old":
 						member.Disk = lagging[0].Disk.Clone()
 					default:
-						damageTables(member)
+						corruptTables(member)
 					}
 				}
 				g.startAll()
@@ -51,7 +51,7 @@ func TestStateRepairSurvivesPowerLossAtEveryDiskOperation(t *testing.T) {
 	for faultIndex, reached := 0, true; reached; faultIndex++ {
 		g, holders, _ := commitOnMajority(t, 3, 2)
 		member, operationCount := holders[0], 0
-		damageTables(member)
+		corruptTables(member)
 		holders[1].Disk = simenv.NewDisk()
 		member.Disk.Intercept = func(simenv.Operation, string) (func(), error) {
 			if operationCount++; operationCount == faultIndex+1 {
@@ -67,7 +67,7 @@ func TestStateRepairSurvivesPowerLossAtEveryDiskOperation(t *testing.T) {
 
 func TestOverrideGivesUpTheLogOfAHaltedReplica(t *testing.T) {
 	g, holders, lagging := commitOnMajority(t, 3, 2)
-	damageTables(holders[0])
+	corruptTables(holders[0])
 	holders[0].Start()
 	holders[1].restartWithDisk(simenv.NewDisk())
 	requireErrorIs(t, g.requestOverride(holders[1]), nil)

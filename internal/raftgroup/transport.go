@@ -20,11 +20,11 @@ import (
 type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
-	silentTicks            int // of this replica as the leader, since lastHeardTime
+	unresponsiveTicks      int // of this replica as the leader, since lastHeardTime
 	// applied, ready, preferred, fitness and targetCount are those of its last envelope.
 	applied          uint64
 	ready, preferred bool
-	fitness          leadership.Fitness
+	fitness          leadership.Eligibility
 	targetCount      int
 	sentStatus       peerStatus // the last that this replica has sent
 	roundTrips       leadership.Samples
@@ -106,10 +106,10 @@ func (s *session) receive(received *envelope) {
 		return // Restart rule, step 1.
 	}
 	peer := s.peers[received.Address.From]
-	peer.silentTicks = 0
+	peer.unresponsiveTicks = 0
 	peer.lastHeardTime, peer.applied = s.config.Loop.Monotonic(), received.Applied
 	if status := received.Status; status != nil {
-		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Fitness, status.TargetCount
+		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Eligibility, status.TargetCount
 		if received.Address.From == s.leaderID {
 			s.handover.BackoffCount, s.handover.LatencyBackoffCount = status.BackoffCount, status.LatencyBackoffCount
 		}
@@ -196,7 +196,7 @@ func (s *session) flushOutbox(isReady bool) {
 			continue
 		}
 		status := &peerStatus{
-			Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0, Fitness: s.getFitness(), IsReady: isReady,
+			Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0, Eligibility: s.getEligibility(), IsReady: isReady,
 			BackoffCount: s.handover.BackoffCount, LatencyBackoffCount: s.handover.LatencyBackoffCount, TargetCount: s.replica.getTargetCount(),
 		}
 		changedStatus := status

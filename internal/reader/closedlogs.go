@@ -46,25 +46,25 @@ func (r *Reader) reconcileClosedLogs(head *sequencerapi.Head) error {
 		if err := r.repeatRevocations(listDifference(own.Events, received.Events[:eventCount]), stored.Logs); err != nil {
 			return err
 		}
-		progress.lacksEvents = progress.lacksEvents || len(listDifference(received.Events[:eventCount], own.Events)) > 0
+		progress.isMissingEvents = progress.isMissingEvents || len(listDifference(received.Events[:eventCount], own.Events)) > 0
 		progress.end, received.Events = own.Next, received.Events[eventCount:]
 	}
 	progress.end = closedEnd
-	if !progress.lacksEvents {
+	if !progress.isMissingEvents {
 		return nil
 	}
 	// Recovery: the sequencer has committed every revocation of the file. If a crash undoes the deletion, the comparison is repeated.
 	if err := r.deleteEvents(); err != nil {
 		return err
 	}
-	progress.lacksEvents = false
+	progress.isMissingEvents = false
 	return errEventsReplaced
 }
 
 // closedLogProgress is the state of reconcileClosedLogs.
 type closedLogProgress struct {
-	end         sequencerapi.EventPosition // of the compared events
-	lacksEvents bool
+	end             sequencerapi.EventPosition // of the compared events
+	isMissingEvents bool
 }
 
 // repeatRevocations sends the sequencer those of lost that block a key or revoke entries of logs. A later entry was not

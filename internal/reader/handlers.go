@@ -6,11 +6,11 @@ import (
 	"sort"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
-	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/workerpool"
 	"heliotrope.example/mtca/mtc"

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/longpoll"
-	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )

@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"strings"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader/landmarkproof"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
 )
@@ -98,10 +98,10 @@ func (r *Reader) serveBeyondView(logNumber uint16, request publichttp.Request) p
 		return newCatchingUpError()
 	}
 	query, _ := r.joinSealedSizeQuery(headQueryKey, mirrorapi.Nonce{}, false)
-	switch isAnswered := query.awaitReply(); {
+	switch hasResponse := query.awaitReply(); {
 	case !tilehttp.IsBeyondSize(request.Path, r.view.Load().getSize(logNumber)):
 		return r.serveImmutable(logNumber, request)
-	case isAnswered && tilehttp.IsBeyondSize(request.Path, (&view{head: *query.head}).getSize(logNumber)):
+	case hasResponse && tilehttp.IsBeyondSize(request.Path, (&view{head: *query.head}).getSize(logNumber)):
 		return publichttp.NewError(http.StatusNotFound, "the resource is beyond the log's checkpoint")
 	}
 	return newCatchingUpError()

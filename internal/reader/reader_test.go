@@ -86,7 +86,7 @@ func TestPublicEndpoints(t *testing.T) {
 	}
 }
 
-func TestRestartedReaderWaitsForItsFloor(t *testing.T) {
+func TestRestartedReaderWaitsForItsMinimumSize(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t, sequencertest.Options{})
 	shard, restarted, running := cluster.NewShard(0), cluster.Readers[0], cluster.Readers[1]
@@ -187,7 +187,7 @@ func BenchmarkProve(b *testing.B) {
 	}
 }
 
-func TestUnconfirmedClockRefusesOnlyTheLandmarkList(t *testing.T) {
+func TestUnconfirmedClockRejectsOnlyTheLandmarkList(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t, sequencertest.Options{})
 	reader := cluster.Readers[0]

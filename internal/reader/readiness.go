@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // maxCopyDuration exceeds the timeout of the copier's requests, so the loss of the sequencer ends a copy earlier.

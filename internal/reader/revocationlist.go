@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/verify"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/verify"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
-	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/publichttp"
 )
 
 const (
@@ -44,11 +44,11 @@ func (r *Reader) serveSealedSize(logNumber uint16, path string) publichttp.Respo
 		return publichttp.NewError(http.StatusNotFound, "the nonce is not 32 lower-case hexadecimal digits")
 	}
 	query, nonceIndex := r.joinSealedSizeQuery(logNumber, nonce, hasNonce)
-	isAnswered := query.awaitReply()
-	if isAnswered && !hasNonce {
+	hasResponse := query.awaitReply()
+	if hasResponse && !hasNonce {
 		return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
 	}
-	if isAnswered && len(query.reply.Signature) > 0 {
+	if hasResponse && len(query.reply.Signature) > 0 {
 		return publichttp.NewResponse(contentTypeBinary, publichttp.CacheNever, query.nonces.MarshalSealedSize(nonceIndex, query.reply.Size, query.reply.Signature))
 	}
 	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"

@@ -5,9 +5,9 @@ import (
 	"io/fs"
 	"syscall"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 var errStorageLost = errors.New("files of the reader are deleted or unreadable")

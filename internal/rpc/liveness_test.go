@@ -44,7 +44,7 @@ func startProxy(t *testing.T, address string, filter func(byteCount int) bool) (
 	return proxy.Addr().String()
 }
 
-func TestSilentPeerFailsCallsBeforeTheirTimeoutAndClientReconnects(t *testing.T) {
+func TestUnresponsivePeerFailsCallsBeforeTheirTimeoutAndClientReconnects(t *testing.T) {
 	t.Parallel()
 	config := newTLSConfig(t, RoleFrontend)
 	var partitioned atomic.Bool
@@ -61,7 +61,7 @@ func TestSilentPeerFailsCallsBeforeTheirTimeoutAndClientReconnects(t *testing.T)
 }
 
 // A graceful close would wait for room in the send buffer.
-func TestSilentPeerFailsCallsWhileTheSendBufferIsFull(t *testing.T) {
+func TestUnresponsivePeerFailsCallsWhileTheSendBufferIsFull(t *testing.T) {
 	t.Parallel()
 	config := newTLSConfig(t, RoleFrontend)
 	var blocked atomic.Bool
@@ -81,7 +81,7 @@ func TestSilentPeerFailsCallsWhileTheSendBufferIsFull(t *testing.T) {
 }
 
 // The request takes 2 s.
-func TestLargeRequestOnASlowLinkIsNotSilence(t *testing.T) {
+func TestLargeRequestOnASlowLinkIsNotUnresponsiveness(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond = 1 << 20
 	config := newTLSConfig(t, RoleFrontend)

@@ -138,7 +138,7 @@ func TestErrorClassesCrossTheNetwork(t *testing.T) {
 	}
 }
 
-func TestServerRefusesOtherRolesAndUnknownCertificates(t *testing.T) {
+func TestServerRejectsOtherRolesAndUnknownCertificates(t *testing.T) {
 	config := newTLSConfig(t, RoleReader)
 	address := startServer(t, config, func(*acme.Identifier, func(*acme.Identifier, error)) { t.Error("handler ran") })
 	if err := callEcho(dial(t, config, address), "", testTimeout); !errors.Is(err, ErrRejected) {

@@ -50,10 +50,10 @@ type serverStream struct {
 	cancel  context.CancelCauseFunc
 	// period is the batch period in the client's last frame.
 	period atomic.Int64
-	// unansweredSince is the time from startTime to the first read after the last frame sent, or 0.
-	unansweredSince atomic.Int64
-	startTime       time.Time
-	received        atomic.Bool // bytes arrived since the last check of idleTimeout
+	// unresponsiveSince is the time from startTime to the first read after the last frame sent, or 0.
+	unresponsiveSince atomic.Int64
+	startTime         time.Time
+	received          atomic.Bool // bytes arrived since the last check of idleTimeout
 }
 
 // NewServer returns a server for mux. tlsConfig must require and verify client certificates;
@@ -185,7 +185,7 @@ func (s *Server) serveStream(ctx context.Context, stream *serverStream, connecti
 	go func() { stream.cancel(s.receiveRequests(ctx, stream, connection)) }()
 	go stream.closeWhenIdle(ctx)
 	return stream.replies.run(ctx, func(sent *frame) error {
-		stream.unansweredSince.Store(0)
+		stream.unresponsiveSince.Store(0)
 		return connection.writeFrame(sent, 0)
 	})
 }
@@ -213,8 +213,8 @@ func (s *Server) receiveRequests(ctx context.Context, stream *serverStream, conn
 func (s *serverStream) acknowledgeRead(int) {
 	s.received.Store(true)
 	now := time.Since(s.startTime)
-	if since := time.Duration(s.unansweredSince.Load()); since == 0 {
-		s.unansweredSince.Store(int64(now))
+	if since := time.Duration(s.unresponsiveSince.Load()); since == 0 {
+		s.unresponsiveSince.Store(int64(now))
 	} else if now-since > probeAfterChecks*checkInterval {
 		s.replies.flush()
 	}

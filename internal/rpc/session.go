@@ -51,13 +51,13 @@ type session struct {
 	// serverChain is the verified chain of the server, or nil before the handshake.
 	serverChain atomic.Pointer[[]*x509.Certificate]
 
-	mutex        sync.Mutex
-	pending      map[uint64]pendingCall
-	lastID       uint64
-	checking     bool // a check is scheduled
-	lastCheck    time.Time
-	silentChecks int
-	failure      error // once set, pending stays empty
+	mutex              sync.Mutex
+	pending            map[uint64]pendingCall
+	lastID             uint64
+	checking           bool // a check is scheduled
+	lastCheck          time.Time
+	unresponsiveChecks int
+	failure            error // once set, pending stays empty
 }
 
 func newSession(ctx context.Context, address string, dialer *Dialer) *session {
@@ -111,17 +111,17 @@ func (s *session) checkProgress() {
 		}
 	}
 	s.lastCheck = now
-	s.silentChecks++
+	s.unresponsiveChecks++
 	if s.received.Swap(false) {
-		s.silentChecks = 0
+		s.unresponsiveChecks = 0
 	}
-	switch s.silentChecks {
+	switch s.unresponsiveChecks {
 	case probeAfterChecks:
 		s.requests.add(record{tag: methodProbe})
 	case failAfterChecks:
 		s.cancel(fmt.Errorf("no response for %v", failAfterChecks*checkInterval))
 	}
-	s.checking = s.failure == nil && (len(s.pending) > 0 || s.silentChecks > 0)
+	s.checking = s.failure == nil && (len(s.pending) > 0 || s.unresponsiveChecks > 0)
 	if s.checking {
 		s.scheduleCheck()
 	}

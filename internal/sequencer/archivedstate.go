@@ -47,7 +47,7 @@ func (a raftAdapter) ImportExternal(source *walarchive.Snapshot, database pebble
 		if a.download != download {
 			return
 		}
-		if !errors.Is(err, walarchive.ErrDamaged) { // Otherwise the local store is not at fault.
+		if !errors.Is(err, walarchive.ErrCorrupt) { // Otherwise the local store is not at fault.
 			err = classifyStoreError(err)
 		}
 		done(err)

@@ -2,8 +2,8 @@ package sequencer
 
 import (
 	"heliotrope.example/mtca/internal/api/mirrorclient"
-	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte/asn1"
 
-	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 )
 

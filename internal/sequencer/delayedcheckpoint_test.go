@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -126,7 +126,7 @@ func (d *delayingCluster) restoreReplicas(whileStopped func()) {
 }
 
 func TestCheckpointInFlightDuringARestoreGetsNoSecondRoot(t *testing.T) {
-	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	d := startDelayingCluster(t, rejectSealsOnMirrors)
 	d.signDelayedCheckpoint()
 	d.restoreReplicas(func() { backUp(d.Readers...) })
 	requireLogIsClosedForItsRecord(t, d.Cluster)
@@ -185,7 +185,7 @@ func overrideDuringPause(t *testing.T, configure func(*sequencer.Config)) (*sequ
 }
 
 func TestLeaderPausedDuringAnOverrideSendsNoSecondRoot(t *testing.T) {
-	cluster, paused := overrideDuringPause(t, refuseSealsOnMirrors)
+	cluster, paused := overrideDuringPause(t, rejectSealsOnMirrors)
 	cluster.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted })
 	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes()))
 	order := cluster.NewShard(1).Issue(1)[0]

@@ -3,9 +3,9 @@ package sequencer
 import (
 	"fmt"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
@@ -14,7 +14,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
 		encoded, err := s.encodeRun(run)
 		if err != nil {
-			s.metrics.refusedRuns.Inc()
+			s.metrics.rejectedRuns.Inc()
 			reply(nil, err)
 			return
 		}

@@ -13,10 +13,10 @@ import (
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -39,10 +39,10 @@ func requireLeaderAwaits(t *testing.T, cluster *sequencertest.Cluster, nodeName 
 		}
 		return strings.Contains(status.Reason, "not ruled out") && strings.Contains(status.Reason, nodeName)
 	})
-	requireNoFinalAnswer(t, cluster)
+	requireNoFinalResponse(t, cluster)
 }
 
-func requireNoFinalAnswer(t *testing.T, cluster *sequencertest.Cluster) {
+func requireNoFinalResponse(t *testing.T, cluster *sequencertest.Cluster) {
 	t.Helper()
 	const timeout = 300 * time.Millisecond
 	caller := cluster.Dial(rpc.RoleReader, cluster.Replicas...)
@@ -287,9 +287,9 @@ func TestMirrorWithoutExtensionsIsChecked(t *testing.T) {
 	waitForHalt(t, cluster, "holds log 2")
 }
 
-func TestReplayedHaltNeedsNoAnswerFromEveryMirror(t *testing.T) {
+func TestReplayedHaltNeedsNoResponseFromEveryMirror(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		config.Raft.Preferred, config.Raft.Limits.HandoverDelay = config.Raft.ID == 1, 100*time.Millisecond
+		config.Raft.Preferred, config.Raft.Limits.LeadershipTransferDelay = config.Raft.ID == 1, 100*time.Millisecond
 	}})
 	rollBack := backUp(cluster.Replicas...)
 	order := shard.Issue(1)[0]
@@ -364,7 +364,7 @@ func TestWaiverDoesNotReplaceTheQuorumOfMirrors(t *testing.T) {
 }
 
 func TestWaivedNodeThatReturnsAheadHaltsTheSequencer(t *testing.T) {
-	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	d := startDelayingCluster(t, rejectSealsOnMirrors)
 	d.signDelayedCheckpoint()
 	d.restoreReplicas(func() { sequencertest.StopNodes(d.Readers...) })
 	testutil.RequireNoError(t, runRecovery(d.NewAdmin(), omitNodes(d.Readers...)))

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
@@ -63,7 +63,7 @@ func (l *leadership) confirmRoot(proposed *state.Seal, done func(error)) {
 	awaitedCount, confirmed := len(peers), false
 	otherRoots := make(map[mtc.Hash]int)
 	var failures error
-	countAnswer := func(reply *sequencerapi.ConfirmReply, err error) {
+	countResponse := func(reply *sequencerapi.ConfirmReply, err error) {
 		if confirmed {
 			return
 		}
@@ -89,7 +89,7 @@ func (l *leadership) confirmRoot(proposed *state.Seal, done func(error)) {
 	request := &sequencerapi.ConfirmRequest{LogNumber: proposed.LogNumber, Size: proposed.Size}
 	for _, peer := range peers {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
-			l.Post(func() { countAnswer(reply, err) })
+			l.Post(func() { countResponse(reply, err) })
 		})
 	}
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -66,7 +66,7 @@ func runRecovery(service *sequenceradmin.Service, request sequenceradmin.Recover
 func recoverFromHalt(t *testing.T, cluster *sequencertest.Cluster, haltReason string, omittedNodes ...*sequencertest.Node) {
 	t.Helper()
 	waitForHalt(t, cluster, haltReason)
-	requireNoFinalAnswer(t, cluster)
+	requireNoFinalResponse(t, cluster)
 	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(omittedNodes...)))
 }
 
@@ -328,7 +328,7 @@ func TestNodesRecoverFromAFullDisk(t *testing.T) {
 	cluster.CheckCertificates(shard.Orders...)
 }
 
-func TestReaderRefusesReusedEventPositions(t *testing.T) {
+func TestReaderRejectsReusedEventPositions(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	orders, witness := shard.Issue(3), cluster.Readers[0]
 	cluster.DownloadLandmarkRelative(orders[0], witness)
@@ -378,7 +378,7 @@ func isRevokedOnReader(cluster *sequencertest.Cluster, reader *sequencertest.Nod
 	return err == nil && status.Revoked
 }
 
-func TestRefusedRecoveryChangesNothing(t *testing.T) {
+func TestRejectedRecoveryChangesNothing(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	rollBack := snapshotReplicas(cluster, 0)
 	shard.Issue(1)

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestRestoreKeepsARevocationThatAReaderOfTheNextLogLacks(t *testing.T) {
+func TestRestoreKeepsARevocationThatAReaderOfTheNextLogIsMissing(t *testing.T) {
 	t.Parallel()
 	for name, isReaderInNextLog := range map[string]bool{"one reader in log 2": false, "both readers in log 2": true} {
 		t.Run(name, func(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -227,7 +227,7 @@ func TestLostLandmarkNumbersAreNotUsedAgain(t *testing.T) {
 	}
 }
 
-func TestRecoveryKeepsWhatReadersAndMirrorsHold(t *testing.T) {
+func TestRecoveryKeepsWhatReadersAndMirrorsStore(t *testing.T) {
 	t.Parallel()
 	for name, hasMirrors := range map[string]bool{"with mirrors": true, "without mirrors": false} {
 		t.Run(name, func(t *testing.T) {

@@ -6,21 +6,21 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
 const (
-	// lateAnswerTimeout is how long the check waits for the remaining nodes once a quorum of mirrors has
+	// lateResponseTimeout is how long the check waits for the remaining nodes once a quorum of mirrors has
 	// answered. Later answers are still examined, and can still halt the sequencer.
-	lateAnswerTimeout = 250 * time.Millisecond
+	lateResponseTimeout = 250 * time.Millisecond
 	// lateQueryInterval paces the queries to nodes that have not answered when the check passes.
 	lateQueryInterval = 2 * time.Second
 )
@@ -110,7 +110,7 @@ func (d *rollbackDetector) startRollbackCheck() {
 	for i, isQueried := range d.isQueried {
 		if isQueried {
 			d.check.mirrorErrors[i] = errNoResponse
-			d.queryUntilAnswered(func(done func(error)) {
+			d.queryUntilResponse(func(done func(error)) {
 				d.queryMirror(i, func(err error) {
 					d.check.mirrorErrors[i] = err
 					done(err)
@@ -121,7 +121,7 @@ func (d *rollbackDetector) startRollbackCheck() {
 	d.history.readerErrors = slices.Repeat([]error{errNoResponse}, len(d.config.ListReaders()))
 	d.history.closedLogsCompared = make([]bool, len(d.history.readerErrors))
 	for i := range d.history.readerErrors {
-		d.queryUntilAnswered(func(done func(error)) {
+		d.queryUntilResponse(func(done func(error)) {
 			d.queryReader(i, func(err error) {
 				d.history.readerErrors[i] = err
 				done(err)
@@ -130,7 +130,7 @@ func (d *rollbackDetector) startRollbackCheck() {
 	}
 }
 
-func (d *rollbackDetector) queryUntilAnswered(query func(done func(error))) {
+func (d *rollbackDetector) queryUntilResponse(query func(done func(error))) {
 	d.check.pendingCount++
 	isFirst := true
 	var attempt func()
@@ -165,7 +165,7 @@ func (d *rollbackDetector) queryMirror(index int, done func(error)) {
 		findContradiction := func() (string, error) {
 			return d.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
 		}
-		d.checkAnswer(findContradiction, func(err error) {
+		d.checkResponse(findContradiction, func(err error) {
 			if err == nil {
 				d.check.answered[index], d.check.largestSize = true, max(d.check.largestSize, tree.Size)
 				d.recordCosignature(index, checkpoint)
@@ -199,7 +199,7 @@ func (d *rollbackDetector) queryReader(index int, done func(error)) {
 					done(err)
 					return
 				}
-				d.checkAnswer(func() (string, error) { return d.checkReaderHead(head) }, done)
+				d.checkResponse(func() (string, error) { return d.checkReaderHead(head) }, done)
 			})
 		})
 	})
@@ -241,7 +241,7 @@ func (d *rollbackDetector) checkArchivedPrefix(holder string, size uint64, root 
 			func(error) { d.After(lateQueryInterval, attempt) },
 			func(contradiction string) {
 				d.check.contradictionCount -= heldCount
-				d.checkAnswer(func() (string, error) { return contradiction, nil }, func(error) { d.advanceLeader() })
+				d.checkResponse(func() (string, error) { return contradiction, nil }, func(error) { d.advanceLeader() })
 			})
 	}
 	attempt()
@@ -282,14 +282,14 @@ func (d *rollbackDetector) checkReaderHead(head *sequencerapi.Head) (contradicti
 	return d.checkPrefix("a reader", head.Logs[logNumber-1].Size, head.Logs[logNumber-1].Root)
 }
 
-// checkAnswer halts the sequencer if a contradiction persists after a linearizable read. Without
+// checkResponse halts the sequencer if a contradiction persists after a linearizable read. Without
 // that read, a deposed leader would mistake its successor's progress for a rollback.
-func (d *rollbackDetector) checkAnswer(findContradiction func() (string, error), done func(error)) {
-	d.checkLogAnswer(d.log.Number, findContradiction, done)
+func (d *rollbackDetector) checkResponse(findContradiction func() (string, error), done func(error)) {
+	d.checkLogResponse(d.log.Number, findContradiction, done)
 }
 
-// checkLogAnswer is checkAnswer for any log.
-func (d *rollbackDetector) checkLogAnswer(logNumber uint16, findContradiction func() (string, error), done func(error)) {
+// checkLogResponse is checkResponse for any log.
+func (d *rollbackDetector) checkLogResponse(logNumber uint16, findContradiction func() (string, error), done func(error)) {
 	if contradiction, err := findContradiction(); contradiction == "" {
 		done(err)
 		return
@@ -348,7 +348,7 @@ func (d *rollbackDetector) advanceRollbackCheck() {
 	if check.quorumTime == 0 {
 		check.quorumTime = now
 	}
-	if check.contradictionCount > 0 || check.pendingCount > 0 && now < check.quorumTime+lateAnswerTimeout {
+	if check.contradictionCount > 0 || check.pendingCount > 0 && now < check.quorumTime+lateResponseTimeout {
 		return
 	}
 	d.StartTask(&check.task, "rollback check", func(finish func(error)) {

@@ -68,7 +68,7 @@ func (d *rollbackDetector) examineClaim(index int, claimedSize, signedSize uint6
 func (d *rollbackDetector) haltForClaim(mirror Mirror, logNumber uint16, claimedSize, sealedSize uint64) {
 	contradiction := fmt.Sprintf("%s claims a pending checkpoint of size %d of log %d, beyond the sealed size %d%s",
 		mirror.describe(), claimedSize, logNumber, sealedSize, sequencerapi.UnsignedClaimSuffix)
-	d.checkLogAnswer(logNumber, func() (string, error) { return contradiction, nil }, func(error) {})
+	d.checkLogResponse(logNumber, func() (string, error) { return contradiction, nil }, func(error) {})
 }
 
 // examineInconsistency halts the sequencer if mirror, which has rejected a consistency proof, shows a checkpoint of another

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"fmt"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
@@ -61,7 +61,7 @@ func (d *rollbackDetector) compareClosedLogs(reader rpc.Caller, head *sequencera
 	}
 	held, end := head.Logs[logNumber-1], min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))
 	start := max(min(end, d.state.GetLog(logNumber).EventEnd), sequencerapi.GetFirstEvent(logNumber)+comparedEventCount) - comparedEventCount
-	d.checkLogAnswer(logNumber, func() (string, error) { return d.checkClosedTree("a reader", logNumber, held.Size, held.Root) }, continueWith(func() {
+	d.checkLogResponse(logNumber, func() (string, error) { return d.checkClosedTree("a reader", logNumber, held.Size, held.Root) }, continueWith(func() {
 		d.compareClosedEvents(reader, logNumber, start, end, continueWith(func() { d.compareClosedLogs(reader, head, logNumber+1, done) }))
 	}))
 }
@@ -78,7 +78,7 @@ func (d *rollbackDetector) compareClosedEvents(reader rpc.Caller, logNumber uint
 				done(err)
 				return
 			}
-			d.checkLogAnswer(logNumber, func() (string, error) { return d.checkClosedEvents(logNumber, held) }, func(err error) {
+			d.checkLogResponse(logNumber, func() (string, error) { return d.checkClosedEvents(logNumber, held) }, func(err error) {
 				if err != nil {
 					done(err)
 					return

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorclient"
-	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
@@ -144,7 +144,7 @@ func (d *rollbackDetector) checkMirrorCheckpoint(mirror Mirror, logNumber uint16
 		done(nil)
 		return
 	}
-	d.checkLogAnswer(logNumber, func() (string, error) {
+	d.checkLogResponse(logNumber, func() (string, error) {
 		return d.checkTree("mirror "+mirror.Verifier.ID().String(), logNumber, checkpoint.Size, checkpoint.Root)
 	}, func(err error) {
 		if err == nil && logNumber == d.log.Number {
@@ -265,7 +265,7 @@ func (d *rollbackDetector) checkHeldSeals() {
 			held.LogNumber <= d.log.Number && held.Size <= d.state.GetPublished(held.LogNumber).Size {
 			continue
 		}
-		d.checkLogAnswer(held.LogNumber, func() (string, error) {
+		d.checkLogResponse(held.LogNumber, func() (string, error) {
 			return d.checkTree("the seal record of "+held.holder, held.LogNumber, held.Size, held.Root)
 		}, func(err error) {
 			if err != nil {

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"errors"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -49,7 +49,7 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 		return
 	}
 	if err := l.checkAdmission(); err != nil {
-		l.metrics.refusedRuns.Inc()
+		l.metrics.rejectedRuns.Inc()
 		reply(nil, err)
 		return
 	}

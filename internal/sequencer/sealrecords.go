@@ -5,12 +5,12 @@ import (
 	"strings"
 	"time"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -119,8 +119,8 @@ func (a *sealRecordAttempt) reportFailures() {
 		a.config.MirrorQuorum, a.record.Tree.Size, strings.Join(a.failures, ", ")))
 }
 
-// countAnswer ends one of the pending calls.
-func (a *sealRecordAttempt) countAnswer(nodeName string, err error) {
+// countResponse ends one of the pending calls.
+func (a *sealRecordAttempt) countResponse(nodeName string, err error) {
 	if a.pendingCount--; err != nil {
 		a.failures = append(a.failures, fmt.Sprintf("%s (%v)", nodeName, err))
 	}
@@ -138,7 +138,7 @@ func (a *sealRecordAttempt) callReader(index int, reader rpc.Caller) {
 			if err == nil {
 				a.finish(nil)
 			}
-			a.countAnswer(fmt.Sprint("reader ", index+1), err)
+			a.countResponse(fmt.Sprint("reader ", index+1), err)
 		})
 	})
 }
@@ -156,7 +156,7 @@ func (a *sealRecordAttempt) startFallback() {
 		CertifiedSize: a.record.CertifiedSize,
 	}
 	a.pendingCount++
-	countSignature := func(err error) { a.countAnswer("the CA key", err) }
+	countSignature := func(err error) { a.countResponse("the CA key", err) }
 	leadertask.RunOffLoop(a.Runner, func() (*mirrorapi.SignedSeal, error) { return signed, signed.Sign(a.signer) }, countSignature, func(signed *mirrorapi.SignedSeal) {
 		a.callMirrors(signed)
 		countSignature(nil)
@@ -174,7 +174,7 @@ func (a *sealRecordAttempt) callMirrors(signed *mirrorapi.SignedSeal) {
 			if hasStored[i] = err == nil; err == nil && a.config.hasQuorum(hasStored, a.loop.Now()) {
 				a.finish(nil)
 			}
-			a.countAnswer("mirror "+mirror.Verifier.ID().String(), err)
+			a.countResponse("mirror "+mirror.Verifier.ID().String(), err)
 		})
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -65,8 +65,8 @@ func loseSealRecords(config *sequencer.Config) {
 	redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), func(rpc.Caller) rpc.Caller { return newConstantCaller(sequencerapi.RecordSeal) })
 }
 
-// refuseSealsOnMirrors makes the mirrors answer as those that implement only tlog-mirror.
-func refuseSealsOnMirrors(config *sequencer.Config) {
+// rejectSealsOnMirrors makes the mirrors answer as those that implement only tlog-mirror.
+func rejectSealsOnMirrors(config *sequencer.Config) {
 	for i, mirror := range config.Mirrors {
 		config.Mirrors[i].Transport = notFoundTransport{mirror.Transport, func(request *mirrorclient.Request) bool { return request.Path == mirrorapi.PathAddSeal }}
 	}
@@ -75,7 +75,7 @@ func refuseSealsOnMirrors(config *sequencer.Config) {
 func TestSignatureWaitsForASealRecord(t *testing.T) {
 	var isStarting atomic.Bool
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		refuseSealsOnMirrors(config)
+		rejectSealsOnMirrors(config)
 		redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), failWhile(&isStarting))
 		interceptCheckpoints(config, func(*mirrorapi.AddCheckpointRequest) error {
 			if isStarting.Load() {
@@ -111,8 +111,8 @@ func TestMirrorsRecordTheSealWhileNoReaderDoes(t *testing.T) {
 	requireLogIsClosedForItsRecord(t, d.Cluster)
 }
 
-func TestDamagedSealRecordStillPreventsASecondRoot(t *testing.T) {
-	d := startDelayingCluster(t, refuseSealsOnMirrors)
+func TestCorruptSealRecordStillPreventsASecondRoot(t *testing.T) {
+	d := startDelayingCluster(t, rejectSealsOnMirrors)
 	d.signDelayedCheckpoint()
 	d.restoreReplicas(func() {
 		sequencertest.StopNodes(d.Readers...)
@@ -157,7 +157,7 @@ func (l slowLink) Send(method uint16, request []byte, timeout time.Duration, don
 
 func TestSealRecordsHaveNoEntries(t *testing.T) {
 	_, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		refuseSealsOnMirrors(config)
+		rejectSealsOnMirrors(config)
 		redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), func(original rpc.Caller) rpc.Caller { return slowLink{original} })
 	}})
 	for range 3 {
@@ -166,7 +166,7 @@ func TestSealRecordsHaveNoEntries(t *testing.T) {
 }
 
 func TestLogWithAWaivedMirrorEndsWithItsRecordedSeal(t *testing.T) {
-	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	d := startDelayingCluster(t, rejectSealsOnMirrors)
 	_, request := d.signDelayedCheckpoint()
 	d.rollBack = func() { sequencertest.StartNodes(d.Replicas...) }
 	d.restoreReplicas(func() { sequencertest.StopNodes(d.Mirrors[0]) })
@@ -176,7 +176,7 @@ func TestLogWithAWaivedMirrorEndsWithItsRecordedSeal(t *testing.T) {
 
 func TestSealRecordExplainsThePendingSizeOfPlainMirrors(t *testing.T) {
 	isBlocking := new(atomic.Bool)
-	d := startDelayingCluster(t, refuseSealsOnMirrors, func(config *sequencer.Config) {
+	d := startDelayingCluster(t, rejectSealsOnMirrors, func(config *sequencer.Config) {
 		for i, mirror := range config.Mirrors {
 			config.Mirrors[i].Transport = notFoundTransport{uploadFilter{mirror.Transport, isBlocking, new(atomic.Bool)}, func(request *mirrorclient.Request) bool {
 				return strings.HasSuffix(request.Path, mirrorapi.PathPendingCheckpoint) || strings.HasSuffix(request.Path, mirrorapi.PathSeals)

@@ -71,7 +71,7 @@ func (s *Sequencer) updateStatus() {
 	}
 	log, landmark := s.state.GetCurrentLog(), s.state.GetLatestLandmark(s.state.GetLogNumber())
 	// A halt that is only replayed may have ended.
-	status.Reason, status.Halted = s.state.GetHaltReason(), s.state.GetHaltReason() != "" && s.replica.Status().HasAppliedFloor
+	status.Reason, status.Halted = s.state.GetHaltReason(), s.state.GetHaltReason() != "" && s.replica.Status().HasAppliedMinimumPosition
 	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = s.state.GetLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
 	status.Landmark, status.LandmarkSize = landmark.Number, landmark.Size
 	status.UnscannedKeyCount = len(s.state.GetEvents().BlockedKeys) - s.state.GetScannedKeyCount()
@@ -100,7 +100,7 @@ func (s *Sequencer) updateStatus() {
 
 type metrics struct {
 	roundSeconds prometheus.Histogram
-	refusedRuns  prometheus.Counter
+	rejectedRuns prometheus.Counter
 }
 
 func newMetrics(s *Sequencer) *metrics {
@@ -147,7 +147,7 @@ func newMetrics(s *Sequencer) *metrics {
 			Name: "mtca_sequencer_round_seconds", Help: "Time from the CA's signature of a seal to its committed batch record.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 13),
 		}),
-		refusedRuns: factory.NewCounter(prometheus.CounterOpts{
+		rejectedRuns: factory.NewCounter(prometheus.CounterOpts{
 			Name: "mtca_sequencer_refused_runs_total", Help: "Runs that the leader did not accept, which shards send again.",
 		}),
 	}

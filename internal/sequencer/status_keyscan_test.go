@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"

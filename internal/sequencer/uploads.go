@@ -3,8 +3,8 @@ package sequencer
 import (
 	"time"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/mtc"
 )
 

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/walarchive"
@@ -190,7 +190,7 @@ func TestArchiveReturnsASealWhoseCheckpointIsInFlight(t *testing.T) {
 	t.Parallel()
 	for name, delay := range map[string]time.Duration{"in time": 0, "after the deadline": 2 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			d := startDelayingCluster(t, refuseSealsOnMirrors, newTestArchive(t).configure)
+			d := startDelayingCluster(t, rejectSealsOnMirrors, newTestArchive(t).configure)
 			waitForArchive(d.Cluster)
 			order, request := d.signDelayedCheckpoint()
 			d.restoreReplicas(func() { d.StepClock(delay) })

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -61,7 +61,7 @@ func TestOnlyRecordsOfOperationsOutlastTheRetention(t *testing.T) {
 	f := newFixture(t)
 	f.createOrder("a.test")
 	call(f, audit.Append, &audit.AppendRequest{Records: rpc.Encode(&audit.Record{Kind: audit.KindNodeStarted, Time: f.getTime().Unix()})})
-	call(f, audit.Append, &audit.AppendRequest{Records: rpc.Encode(&audit.Record{Kind: audit.KindRequestRefused, Time: f.getTime().AddDate(10, 0, 0).Unix()})})
+	call(f, audit.Append, &audit.AppendRequest{Records: rpc.Encode(&audit.Record{Kind: audit.KindRequestRejected, Time: f.getTime().AddDate(10, 0, 0).Unix()})})
 	if _, err := tryCall(f, audit.Append, &audit.AppendRequest{Records: []byte("damaged")}); !errors.Is(err, rpc.ErrRejected) {
 		t.Fatalf("appending a damaged record ended with %v, expected a rejection", err)
 	}

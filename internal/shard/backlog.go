@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // A backlog is the finalized entries that await certification by one CA. It is only on disk, and keeps growing while that CA's sequencer or the
@@ -102,17 +102,17 @@ func (l *leader) admitOrder() error {
 	if len(l.submitters) == 0 || slices.ContainsFunc(l.submitters, hasRoom) {
 		return nil
 	}
-	return l.refuseForBacklog()
+	return l.rejectForBacklog()
 }
 
 func (l *leader) admitFinalization(caIndex int) error {
 	if finalized, certified := l.state.CountCAEntries(caIndex); finalized-certified >= backlogLimit {
-		return l.refuseForBacklog()
+		return l.rejectForBacklog()
 	}
 	return nil
 }
 
-func (l *leader) refuseForBacklog() error {
+func (l *leader) rejectForBacklog() error {
 	l.metrics.shed.Inc()
 	finalized, certified := l.state.CountEntries()
 	return fmt.Errorf("%w: %d entries await certification", rpc.ErrOverloaded, finalized-certified)

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 func (f *fixture) createTestAccount() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
@@ -131,7 +131,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 		s.replica.Read(func(err error) { done(cmp.Or(err, errNotLeading)) })
 		return
 	}
-	request.Limits, request.LacksEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
+	request.Limits, request.IsMissingEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
 	now, started := s.loop.Now(), s.state.GetMetadata().Layout
 	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) error {
 		err := s.state.ReadHistory(reader, request, now)
@@ -139,7 +139,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID
 			replacement, err = s.state.FindReplacement(reader, *request.Replaced, false)
-			request.LacksEarlierMark = replacement == shardapi.OrderID{}
+			request.IsMissingEarlierMark = replacement == shardapi.OrderID{}
 		}
 		return errors.Join(err, s.state.FindReusable(reader, order, now))
 	}, func(err error) {
@@ -155,7 +155,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, LacksEarlierMark: request.LacksEarlierMark, ClientAddress: request.ClientAddress}
+	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, IsMissingEarlierMark: request.IsMissingEarlierMark, ClientAddress: request.ClientAddress}
 	s.proposeTimed(state.CommandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
 		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
 			return replacement, err
@@ -166,7 +166,7 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.GetMetadata().Era, s.replica.GetOverrideID(), true
 		err = s.state.ConfirmReused(s.replica.BufferedState(), &command.Order)
 		if err == nil && request.Replaced != nil {
-			replacement, err = s.state.FindReplacement(s.replica.BufferedState(), *request.Replaced, command.LacksEarlierMark)
+			replacement, err = s.state.FindReplacement(s.replica.BufferedState(), *request.Replaced, command.IsMissingEarlierMark)
 		}
 		return replacement, s.reportReadError(err)
 	})

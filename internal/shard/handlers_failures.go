@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 
@@ -22,9 +22,9 @@ func (deniedError) Error() string { return "the request ended at the rate limits
 func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.CheckEvents, synchronizeTimedRead[shardapi.EventsRequest](s),
 		respondWith(func(request *shardapi.EventsRequest) (*shardapi.EventsReply, error) {
-			reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
+			reply := &shardapi.EventsReply{Rejections: make([]*shardapi.Rejection, len(request.Events))}
 			for i := range request.Events {
-				reply.Refusals[i] = s.state.CheckEvent(&request.Events[i], s.state.GetTime())
+				reply.Rejections[i] = s.state.CheckEvent(&request.Events[i], s.state.GetTime())
 			}
 			return reply, nil
 		}))
@@ -47,24 +47,24 @@ func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *sharda
 		return l.reportReadError(err) // The request is a repetition.
 	}
 	demands := l.state.SelectExemption(order, limits, l.stampTime)
-	for _, demand := range limits.Demands {
+	for _, demand := range limits.QuotaRequests {
 		if order.Exemption < demand.WaivedBy {
 			demands = append(demands, demand)
 		}
 	}
-	switch refusal := l.state.CheckDemands(demands, l.stampTime); {
+	switch refusal := l.state.CheckQuotaRequests(demands, l.stampTime); {
 	case refusal != nil || order.Exemption < limits.MinExemption || limits.RequiresPrecedent && !order.Renewal:
-		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Refusal: refusal, HasPrecedent: order.Renewal}}
+		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Rejection: refusal, HasPrecedent: order.Renewal}}
 	case limits.IsDryRun:
 		return deniedError{}
 	}
-	command.Charges = slices.DeleteFunc(demands, func(demand shardapi.Demand) bool { return demand.Action == shardapi.ActionCheck })
+	command.Charges = slices.DeleteFunc(demands, func(demand shardapi.QuotaRequest) bool { return demand.Action == shardapi.ActionCheck })
 	return nil
 }
 
 // limitFinalization returns a deniedError if a counter rejects request, unless its order has an entry or has failed already.
 func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
-	refusal := l.state.CheckDemands(request.Charges, l.stampTime)
+	refusal := l.state.CheckQuotaRequests(request.Charges, l.stampTime)
 	if refusal == nil || request.Stage != shardapi.FinalizationSequenced {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
 	if order == nil || stage >= shardapi.FinalizationSequenced {
 		return l.reportReadError(err)
 	}
-	return deniedError{&shardapi.Denial{Refusal: refusal}}
+	return deniedError{&shardapi.Denial{Rejection: refusal}}
 }
 
 // withLimits calls propose until its command is not rejected by a counter. It passes a deniedError to done only after a
@@ -81,9 +81,9 @@ func withLimits[Request any](s *Shard, propose func(*Request, func(error))) (syn
 	return func(request *Request, done func(error)) {
 		propose(request, func(err error) {
 			switch denied, isDenied := errors.AsType[deniedError](err); {
-			case errors.Is(err, state.ErrChargeRefused):
+			case errors.Is(err, state.ErrChargeRejected):
 				synchronize(request, done)
-			case isDenied && (denied.denial == nil || denied.denial.Refusal != nil):
+			case isDenied && (denied.denial == nil || denied.denial.Rejection != nil):
 				s.replica.Read(func(readError error) { done(cmp.Or(readError, err)) })
 			default:
 				done(err)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
 )

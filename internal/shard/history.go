@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"heliotrope.example/mtca/internal/raftgroup"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 )
 
@@ -96,7 +96,7 @@ func (s *Shard) describeStreamLoss(own state.Stream, logged *sequencerapi.ShardP
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
-	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && s.lacksCopy(accounts):
+	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && s.isMissingCopy(accounts):
 		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas lack", accounts.Index, accounts.Term)
 	}
 	return ""
@@ -119,7 +119,7 @@ func (s *Shard) CheckServing() string {
 		return fmt.Sprintf("the sequencer has lost its records of log %d and cannot confirm that this shard has all changes of its accounts, so %s",
 			s.findUnknownLostLog(&check.logged), raftgroup.OverrideAdvice)
 	case check.inFlight:
-	case len(s.listUnansweredCAs(check)) > 0:
+	case len(s.listUnresponsiveCAs(check)) > 0:
 		s.fetchLoggedPositions(check)
 	case s.describeLoss(check) == "":
 		if s.leader != nil {
@@ -135,8 +135,8 @@ func (s *Shard) CheckServing() string {
 	return ""
 }
 
-// listUnansweredCAs returns the indexes of the active CAs whose position check lacks.
-func (s *Shard) listUnansweredCAs(check *historyCheck) (caIndexes []int) {
+// listUnresponsiveCAs returns the indexes of the active CAs whose position check lacks.
+func (s *Shard) listUnresponsiveCAs(check *historyCheck) (caIndexes []int) {
 	for caIndex, sequencer := range s.config.Sequencers {
 		if sequencer.Caller != nil && check.logged[caIndex] == nil {
 			caIndexes = append(caIndexes, caIndex)
@@ -147,7 +147,7 @@ func (s *Shard) listUnansweredCAs(check *historyCheck) (caIndexes []int) {
 
 func (s *Shard) fetchLoggedPositions(check *historyCheck) {
 	check.inFlight = true
-	caIndexes, request := s.listUnansweredCAs(check), &sequencerapi.ShardRequest{Shard: s.config.Number}
+	caIndexes, request := s.listUnresponsiveCAs(check), &sequencerapi.ShardRequest{Shard: s.config.Number}
 	awaitedCount := len(caIndexes)
 	var failures error
 	for _, caIndex := range caIndexes {

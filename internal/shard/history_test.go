@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/raftgroup"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/eventloop"
 )
 
 // leaseTracker delays every reply that reveals a key change or deactivation until no frontend can

@@ -12,19 +12,19 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func newCharge(count int64) []shardapi.Demand {
-	return []shardapi.Demand{{Key: 1, Count: count, Period: 24 * time.Hour, Action: shardapi.ActionCharge, WaivedBy: shardapi.ExemptionRenewal}}
+func newCharge(count int64) []shardapi.QuotaRequest {
+	return []shardapi.QuotaRequest{{Key: 1, Count: count, Period: 24 * time.Hour, Action: shardapi.ActionCharge, WaivedBy: shardapi.ExemptionRenewal}}
 }
 
 func TestChargesCommitWithTheirCommandAndSurviveAPowerLoss(t *testing.T) {
 	f := newFixture(t)
 	ready, late := f.createReadyOrder("a.test"), f.createReadyOrder("b.test")
 	creation, finalization := f.newOrderRequest("c.test"), f.newFinalizeRequest(ready, shardapi.FinalizationSequenced, "key")
-	creation.Limits, finalization.Charges = &shardapi.OrderLimits{Demands: newCharge(3)}, newCharge(3)
-	event := &shardapi.EventsRequest{Events: []shardapi.Event{{ID: 1, Job: 1, Demands: newCharge(3)}}}
+	creation.Limits, finalization.Charges = &shardapi.OrderLimits{QuotaRequests: newCharge(3)}, newCharge(3)
+	event := &shardapi.EventsRequest{Events: []shardapi.Event{{ID: 1, Job: 1, QuotaRequests: newCharge(3)}}}
 	for attempt := range 3 {
 		if call(f, shardapi.CreateOrder, creation).State == nil || call(f, shardapi.FinalizeOrder, finalization).State == nil ||
-			call(f, shardapi.ApplyEvents, event).Refusals[0] != nil {
+			call(f, shardapi.ApplyEvents, event).Rejections[0] != nil {
 			t.Fatalf("attempt %d was rejected", attempt)
 		}
 		f.machine.CutPower()
@@ -32,7 +32,7 @@ func TestChargesCommitWithTheirCommandAndSurviveAPowerLoss(t *testing.T) {
 	}
 	finalization = f.newFinalizeRequest(late, shardapi.FinalizationSequenced, "key")
 	finalization.Charges = newCharge(3)
-	if denial := call(f, shardapi.FinalizeOrder, finalization).Denial; denial == nil || denial.Refusal.Wait.Round(time.Hour) != 8*time.Hour {
+	if denial := call(f, shardapi.FinalizeOrder, finalization).Denial; denial == nil || denial.Rejection.Wait.Round(time.Hour) != 8*time.Hour {
 		t.Fatalf("the fourth event has the denial %+v, expected a wait of 8 hours", denial)
 	}
 	f.checkStatus(late, acme.StatusReady)
@@ -44,11 +44,11 @@ func TestOrdersInOneRaftEntryDoNotPassALimit(t *testing.T) {
 	storedCount, deniedCount := 0, 0
 	for range requestCount {
 		request := f.newOrderRequest("a.test")
-		request.Limits = &shardapi.OrderLimits{Demands: newCharge(limit)}
+		request.Limits = &shardapi.OrderLimits{QuotaRequests: newCharge(limit)}
 		shardapi.CreateOrder.Go(f.caller, request, 10*time.Second, func(reply *shardapi.OrderReply, err error) {
 			if testutil.RequireNoError(t, err); reply.State != nil {
 				storedCount++
-			} else if reply.Denial != nil && reply.Denial.Refusal != nil {
+			} else if reply.Denial != nil && reply.Denial.Rejection != nil {
 				deniedCount++
 			}
 		})

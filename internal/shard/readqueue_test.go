@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {

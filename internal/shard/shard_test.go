@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
@@ -25,7 +25,7 @@ const testRetention = 30 * 24 * time.Hour
 // fixture is a shard of one replica and a sequencer that certifies at once, in virtual time.
 type fixture struct {
 	*testing.T
-	world   *simenv.World
+	world   *simenv.Environment
 	machine *simenv.Machine
 	shard   *Shard
 	caller  rpc.Caller
@@ -64,7 +64,7 @@ func (f *fakeSequencer) queueRequest(loop eventloop.Loop, byteCount int, handle 
 var testAccount = shardapi.AccountID{11: 1}
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, world: simenv.NewWorld(1, nil)}
+	f := &fixture{T: t, world: simenv.NewEnvironment(1, nil)}
 	t.Cleanup(f.world.Close)
 	f.world.AddMachine("sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
 		f.register(p.Mux, p)
@@ -329,7 +329,7 @@ func TestRenewalNeedsAFinalizedOrderForTheSameNames(t *testing.T) {
 	checkRenewal(false, "a.test", "b.test")
 }
 
-func TestOrderFailsWhenTheLogHoldsAnotherLeaf(t *testing.T) {
+func TestOrderFailsWhenTheLogContainsAnotherLeaf(t *testing.T) {
 	f := newFixture(t)
 	f.advanceClock(-shardapi.ValidationLifetime - time.Minute) // The sequencer sees the deadline as passed.
 	order := f.createReadyOrder("a.test")

@@ -16,11 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -92,10 +92,10 @@ func BenchmarkStorm(b *testing.B) {
 	addRounds(func(index int) time.Time { return stormTime.Add(time.Duration(index) * time.Second / stormRate) }, func(index int, now time.Time) *OfflineOrder {
 		site := index * 7_368_787 % siteCount // The factor is prime.
 		built := makeSiteOrder(site, now, serial)
-		order, attempts := &built.Creation.Order, shardapi.Demand{Key: rand.Uint64(), Count: 3, Period: 3 * time.Hour, Action: shardapi.ActionCharge}
+		order, attempts := &built.Creation.Order, shardapi.QuotaRequest{Key: rand.Uint64(), Count: 3, Period: 3 * time.Hour, Action: shardapi.ActionCharge}
 		order.Replaces, order.AttemptKeys = "certificate", []uint64{attempts.Key}
-		built.Creation.Replaced, built.Creation.Charges = new(makeSiteOrderID(site, getAgedTime(site))), []shardapi.Demand{attempts}
-		built.Finalization.Charges = []shardapi.Demand{{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}}
+		built.Creation.Replaced, built.Creation.Charges = new(makeSiteOrderID(site, getAgedTime(site))), []shardapi.QuotaRequest{attempts}
+		built.Finalization.Charges = []shardapi.QuotaRequest{{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}}
 		precedent, err := o.state.FindPrecedent(o.buffer, order.Account, order.Identifiers, now)
 		if predecessor := testutil.Must(state.GetIssuance(o.buffer, shardapi.Position{Sequence: uint64(site)})); precedent != shardapi.PrecedentSameAccount || predecessor.Order != *built.Creation.Replaced {
 			b.Fatalf("site %d has the precedent %d with the error %v, and the predecessor %v", site, precedent, err, predecessor.Order)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -49,7 +49,7 @@ func TestIssuanceResumesAfterAWrongTimeWasCommitted(t *testing.T) {
 	f.checkStatus(postDated, acme.StatusInvalid)
 }
 
-func TestTimestampsOfAWrongFrontendClockAreRefused(t *testing.T) {
+func TestTimestampsOfAWrongFrontendClockAreRejected(t *testing.T) {
 	f := newFixture(t)
 	pending, ready := f.createOrder("a.test"), f.createReadyOrder("b.test")
 	for _, offset := range []time.Duration{90 * time.Minute, -48 * time.Hour} {

@@ -86,7 +86,7 @@ func (k *TokenKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byt
 	}
 	signature, err := k.requestSignature(p, message)
 	// A token may refuse one message, such as a large CRL, and still sign checkpoints.
-	if _, isRefusal := errors.AsType[rpc.ServerError](err); err != nil && (!isRefusal || k.probe(p) != nil) {
+	if _, isRejection := errors.AsType[rpc.ServerError](err); err != nil && (!isRejection || k.probe(p) != nil) {
 		p.stop(err)
 	}
 	return signature, k.describeError(err)

@@ -38,7 +38,7 @@ type job struct {
 
 func newJob(key *laneKey, signature *ecdsaSignature, cache *keyCache) *job {
 	j := &job{key: key, signature: *signature, cache: cache}
-	j.input = lanes.Signature{Key: key.point, Digest: j.signature.getDigest(), R: j.signature.r, S: j.signature.s, Verdict: lanes.Undecided}
+	j.input = lanes.Signature{Key: key.point, Digest: j.signature.getDigest(), R: j.signature.r, S: j.signature.s, Result: lanes.Undecided}
 	if cache != nil {
 		j.method = buildTables
 	} else if key.getSize() == 0 {
@@ -67,7 +67,7 @@ func runBatch(jobs []*job, m *metrics) {
 		return
 	}
 	for _, input := range inputs[:len(jobs)] {
-		input.Verdict = input.Key.Verify(input.Digest, input.R, input.S)
+		input.Result = input.Key.Verify(input.Digest, input.R, input.S)
 	}
 }
 
@@ -76,7 +76,7 @@ func (v *Verifier) finishJob(j *job) error {
 	if j.cache != nil && j.key.getSize() > 0 {
 		j.cache.store(j.key.publicKeyInfo, j.key)
 	}
-	return v.confirmECDSA(j.key, &j.signature, j.input.Verdict)
+	return v.confirmECDSA(j.key, &j.signature, j.input.Result)
 }
 
 const (

@@ -23,7 +23,7 @@ func newMetrics(registerer prometheus.Registerer, selected arithmetic, usesAssem
 		ConstLabels: prometheus.Labels{"instructions": string(selected)},
 	}, func() float64 { return map[bool]float64{true: 1}[usesAssembly()] })
 	confirmations := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "mtca_frontend_signature_confirmations_total", Help: "Verdicts of the assembly that the standard library confirmed.",
+		Name: "mtca_frontend_signature_confirmations_total", Help: "Results of the assembly that the standard library confirmed.",
 	}, []string{"verdict"})
 	return &metrics{
 		confirmedAcceptances: confirmations.WithLabelValues("valid"), confirmedRejections: confirmations.WithLabelValues("invalid"),
@@ -36,15 +36,15 @@ func newMetrics(registerer prometheus.Registerer, selected arithmetic, usesAssem
 	}
 }
 
-// confirmVerdict returns the final result for a verdict of the assembly. It asks the standard library for a
+// confirmResult returns the final result for a verdict of the assembly. It asks the standard library for a
 // sample, and for every verification that was in progress when the assembly was disabled.
-func (v *Verifier) confirmVerdict(algorithm string, isValid bool, verifyStandard func() bool) error {
+func (v *Verifier) confirmResult(algorithm string, isValid bool, verifyStandard func() bool) error {
 	interval, confirmations := acceptanceSampleInterval, v.metrics.confirmedAcceptances
 	if !isValid {
 		interval, confirmations = rejectionSampleInterval, v.metrics.confirmedRejections
 	}
 	if rand.IntN(interval) != 0 && v.usesAssembly() {
-		return convertVerdict(isValid)
+		return convertResult(isValid)
 	}
 	expected := verifyStandard()
 	if isValid == expected {
@@ -52,7 +52,7 @@ func (v *Verifier) confirmVerdict(algorithm string, isValid bool, verifyStandard
 	} else {
 		v.disableAssembly(fmt.Errorf("the validity of a signature with %s is %t, but %t in the standard library", algorithm, isValid, expected))
 	}
-	return convertVerdict(expected)
+	return convertResult(expected)
 }
 
 // disableAssembly selects arithmeticLibrary until the process ends, and drops the keys that the assembly prepared.

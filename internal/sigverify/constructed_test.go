@@ -22,8 +22,8 @@ type signatureBuilder struct {
 	curve  elliptic.Curve
 }
 
-// drawBoundaryValue returns a number from 1 to modulus-1 whose limbs, or those of its Montgomery form, are at their bounds.
-func (b signatureBuilder) drawBoundaryValue(modulus *big.Int) *big.Int {
+// sampleBoundaryValue returns a number from 1 to modulus-1 whose limbs, or those of its Montgomery form, are at their bounds.
+func (b signatureBuilder) sampleBoundaryValue(modulus *big.Int) *big.Int {
 	value, bitCount := big.NewInt(b.random.Int64N(70)), modulus.BitLen()
 	switch b.random.IntN(4) {
 	case 0:
@@ -55,16 +55,16 @@ func divideModulo(numerator, denominator, modulus *big.Int) *big.Int {
 	return quotient.Mod(quotient.Mul(quotient, numerator), modulus)
 }
 
-// drawSignature returns a key for which u1·G + u2·Q has a chosen x-coordinate, or nil if that is not on the curve.
+// sampleSignature returns a key for which u1·G + u2·Q has a chosen x-coordinate, or nil if that is not on the curve.
 // r is that coordinate modulo the order, or a value that only a wrong reduction would accept.
-func (b signatureBuilder) drawSignature(digest []byte) (_ *ecdsa.PublicKey, r, s *big.Int) {
+func (b signatureBuilder) sampleSignature(digest []byte) (_ *ecdsa.PublicKey, r, s *big.Int) {
 	order, prime, size := b.curve.Params().N, b.curve.Params().P, b.curve.Params().BitSize/8
 	e, gap := new(big.Int).SetBytes(digest[:min(len(digest), size)]), new(big.Int).Sub(prime, order)
-	s = []*big.Int{b.drawBoundaryValue(order), divideModulo(e, b.drawBoundaryValue(order), order)}[b.random.IntN(2)] // The latter sets u1.
+	s = []*big.Int{b.sampleBoundaryValue(order), divideModulo(e, b.sampleBoundaryValue(order), order)}[b.random.IntN(2)] // The latter sets u1.
 	offset := big.NewInt(b.random.Int64N(200) - 100)
 	x := []*big.Int{
-		new(big.Int).Add(order, offset), new(big.Int).Add(gap, offset), b.drawBoundaryValue(prime),
-		new(big.Int).Mod(new(big.Int).Mul(s, b.drawBoundaryValue(order)), order), // This sets u2.
+		new(big.Int).Add(order, offset), new(big.Int).Add(gap, offset), b.sampleBoundaryValue(prime),
+		new(big.Int).Mod(new(big.Int).Mul(s, b.sampleBoundaryValue(order)), order), // This sets u2.
 	}[b.random.IntN(4)]
 	_, y := elliptic.UnmarshalCompressed(b.curve, append([]byte{byte(2 + b.random.IntN(2))}, x.FillBytes(make([]byte, size))...))
 	r = new(big.Int).Mod([]*big.Int{x, x, new(big.Int).Add(x, gap), new(big.Int).Sub(x, gap)}[b.random.IntN(4)], order)
@@ -94,7 +94,7 @@ func TestConstructedSignaturesMatchTheStandardLibrary(t *testing.T) {
 				Algorithm: []x509.SignatureAlgorithm{x509.ECDSAWithSHA256, x509.ECDSAWithSHA384, x509.ECDSAWithSHA512}[hashIndex],
 			}
 			digest := computeDigest([]crypto.Hash{crypto.SHA256, crypto.SHA384, crypto.SHA512}[hashIndex], request.Message)
-			key, r, s := builder.drawSignature(digest.getDigest())
+			key, r, s := builder.sampleSignature(digest.getDigest())
 			if key == nil {
 				continue
 			}

@@ -41,5 +41,5 @@ func (k *mldsaKey) verify(request *Request) error {
 		return newAlgorithmError(request.Algorithm)
 	}
 	scheme := k.key.Scheme()
-	return convertVerdict(len(request.Signature) == scheme.SignatureSize() && scheme.Verify(k.key, request.Message, request.Signature, nil))
+	return convertResult(len(request.Signature) == scheme.SignatureSize() && scheme.Verify(k.key, request.Message, request.Signature, nil))
 }

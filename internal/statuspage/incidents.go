@@ -2,8 +2,8 @@ package statuspage
 
 import (
 	"heliotrope.example/mtca/internal/api/nodeapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 type incident struct {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"heliotrope.example/mtca/internal/inspect"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/inspect"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -160,11 +160,11 @@ func (ca *CA) describeCertificate(result *lookupResult, q *query, report *entryR
 		return err
 	}
 	_, verifyErr := verifier.Verify(q.der, verify.Options{Time: now})
-	lacksLandmark := errors.Is(verifyErr, verify.ErrUnknownLandmark) && !landmark.Ready
+	isMissingLandmark := errors.Is(verifyErr, verify.ErrUnknownLandmark) && !landmark.Ready
 	switch {
-	case lacksLandmark && report.isPruned:
+	case isMissingLandmark && report.isPruned:
 		result.verdict = verdict{"unknown", "the certificate was not verified: it needs a landmark, and the readers no longer store its index"}
-	case lacksLandmark && !report.IsCurrent:
+	case isMissingLandmark && !report.IsCurrent:
 		result.verdict = verdict{"unknown", "the certificate was not verified: the readers lack its landmark, and " + staleReaderDetail}
 	case verifyErr != nil && !errors.Is(verifyErr, verify.ErrValidity): // Verify checks the proof before the time.
 		result.verdict = verdict{"invalid", verifyErr.Error()}

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"

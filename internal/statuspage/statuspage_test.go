@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-func TestDiagramHoldsTheHashOfEachNode(t *testing.T) {
+func TestDiagramContainsTheHashOfEachNode(t *testing.T) {
 	var leafHashes mtc.LeafHashes
 	for index := range 64 {
 		leafHashes = append(leafHashes, mtc.HashLeaf([]byte{byte(index)}))
@@ -38,7 +38,7 @@ func TestDiagramHoldsTheHashOfEachNode(t *testing.T) {
 	}
 }
 
-func TestBadQueriesAreRefusedBeforeAnyCall(t *testing.T) {
+func TestBadQueriesAreRejectedBeforeAnyCall(t *testing.T) {
 	mux := http.NewServeMux()
 	Register(mux, Config{})
 	for _, test := range []struct {

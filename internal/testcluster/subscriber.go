@@ -133,7 +133,7 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 		return err
 	}
 	if c.RetryRequests {
-		err = RetryOverloadRefusals(register)
+		err = RetryOverloadRejections(register)
 	} else {
 		err = register()
 	}
@@ -144,8 +144,8 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 	return s
 }
 
-// RetryOverloadRefusals repeats send up to 4 times, a second apart, if admission control refuses it, as it may on a busy machine.
-func RetryOverloadRefusals(send func() error) error {
+// RetryOverloadRejections repeats send up to 4 times, a second apart, if admission control refuses it, as it may on a busy machine.
+func RetryOverloadRejections(send func() error) error {
 	err := send()
 	for retryCount := 0; retryCount < 4 && err != nil && strings.Contains(err.Error(), "the service is overloaded"); retryCount++ {
 		time.Sleep(time.Second)

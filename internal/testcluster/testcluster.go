@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -49,7 +49,7 @@ type Cluster struct {
 	flags            []string
 	hasHadFault      atomic.Bool
 	allowsLostNonces atomic.Bool
-	// RetryRequests sets Client.Retry of new subscribers. Their registration uses only RetryOverloadRefusals.
+	// RetryRequests sets Client.Retry of new subscribers. Their registration uses only RetryOverloadRejections.
 	RetryRequests bool
 }
 

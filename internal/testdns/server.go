@@ -206,13 +206,13 @@ func (s *Server) acceptTCP(ctx context.Context) {
 		s.workers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			for s.answerTCPQuery(ctx, conn) == nil {
+			for s.respondToTCPQuery(ctx, conn) == nil {
 			}
 		})
 	}
 }
 
-func (s *Server) answerTCPQuery(ctx context.Context, conn net.Conn) error {
+func (s *Server) respondToTCPQuery(ctx context.Context, conn net.Conn) error {
 	if err := conn.SetDeadline(time.Now().Add(tcpIdleTimeout)); err != nil {
 		return err
 	}

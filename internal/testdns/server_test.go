@@ -31,7 +31,7 @@ func sendQuery(t *testing.T, server *Server, network, name string, recordType ui
 	return response
 }
 
-func formatAnswers(response *dns.Msg) []string {
+func formatResponses(response *dns.Msg) []string {
 	var answers []string
 	for _, answer := range response.Answer {
 		answers = append(answers, strings.Join(strings.Fields(answer.String()), " "))
@@ -39,7 +39,7 @@ func formatAnswers(response *dns.Msg) []string {
 	return answers
 }
 
-func TestAnswers(t *testing.T) {
+func TestResponses(t *testing.T) {
 	server := startServer(t, Config{DefaultAddress: netip.MustParseAddr("127.0.0.9"), SocketCount: 2})
 	for _, record := range [][3]string{
 		{"six.test", "AAAA", "::1"}, {"*.group.test", "A", "127.0.0.5"}, {"Alias.test.", "cname", "target.test."},
@@ -70,14 +70,14 @@ func TestAnswers(t *testing.T) {
 	} {
 		for _, network := range []string{"udp", "tcp"} {
 			response := sendQuery(t, server, network, test.name, test.recordType)
-			if actual := formatAnswers(response); response.Rcode != test.code || !slices.Equal(actual, test.expected) {
+			if actual := formatResponses(response); response.Rcode != test.code || !slices.Equal(actual, test.expected) {
 				t.Errorf("%s %s type %d: code %d, %q; expected code %d, %q", network, test.name, test.recordType, response.Rcode, actual, test.code, test.expected)
 			}
 		}
 	}
 }
 
-func TestLargeAnswerNeedsTCP(t *testing.T) {
+func TestLargeResponseNeedsTCP(t *testing.T) {
 	server := startServer(t, Config{})
 	for index := range 50 {
 		if err := server.AddRecord("large.test", "TXT", fmt.Sprintf("%043d", index)); err != nil {
@@ -110,7 +110,7 @@ func TestControlClient(t *testing.T) {
 		if err := client.RemoveRecord(t.Context(), name, "TXT", step.removed); err != nil {
 			t.Fatal(err)
 		}
-		if actual := formatAnswers(sendQuery(t, server, "udp", name, dns.TypeTXT)); len(actual) != step.expectedCount {
+		if actual := formatResponses(sendQuery(t, server, "udp", name, dns.TypeTXT)); len(actual) != step.expectedCount {
 			t.Errorf("after removing %q: %q, expected %d records", step.removed, actual, step.expectedCount)
 		}
 	}

@@ -9,13 +9,13 @@ import (
 	"testing"
 )
 
-// StartServerWithSilentConnection starts an HTTPS server that offers HTTP/2. The connection of the first request
+// StartServerWithUnresponsiveConnection starts an HTTPS server that offers HTTP/2. The connection of the first request
 // sends nothing more, and cancelRequest is called in place of the client's timeout. Later connections work.
-func StartServerWithSilentConnection(t testing.TB, cancelRequest context.CancelFunc) *httptest.Server {
+func StartServerWithUnresponsiveConnection(t testing.TB, cancelRequest context.CancelFunc) *httptest.Server {
 	t.Helper()
 	listener := new(silencingListener)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if listener.silentAddress.CompareAndSwap(nil, request.RemoteAddr) {
+		if listener.unresponsiveAddress.CompareAndSwap(nil, request.RemoteAddr) {
 			cancelRequest()
 		}
 	}))
@@ -27,7 +27,7 @@ func StartServerWithSilentConnection(t testing.TB, cancelRequest context.CancelF
 
 type silencingListener struct {
 	net.Listener
-	silentAddress atomic.Value
+	unresponsiveAddress atomic.Value
 }
 
 func (l *silencingListener) Accept() (net.Conn, error) {
@@ -41,7 +41,7 @@ type silencedConnection struct {
 }
 
 func (c silencedConnection) Write(data []byte) (int, error) {
-	if c.listener.silentAddress.Load() == c.RemoteAddr().String() {
+	if c.listener.unresponsiveAddress.Load() == c.RemoteAddr().String() {
 		return len(data), nil
 	}
 	return c.Conn.Write(data)

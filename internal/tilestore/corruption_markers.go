@@ -25,11 +25,11 @@ func (f *segmentFiles) createMarker(number uint64) {
 // have replaced the files, so it checks them, but to bound the time of Open only up to the first damaged one.
 func (s *Store) loadMarkers() error {
 	numbers, err := s.files.listWithSuffix(markerSuffix)
-	hasDamage := false
+	hasCorruption := false
 	for _, number := range numbers {
 		isLocal := s.MinimumIndex()>>s.height <= number && number < s.sealedCount && !s.isArchived(number)
-		if isLocal && (hasDamage || errors.Is(s.CheckSegment(number), ErrCorrupt)) {
-			hasDamage, s.files.corrupt[number] = true, struct{}{}
+		if isLocal && (hasCorruption || errors.Is(s.CheckSegment(number), ErrCorrupt)) {
+			hasCorruption, s.files.corrupt[number] = true, struct{}{}
 		} else {
 			s.files.removeMarker(number)
 		}

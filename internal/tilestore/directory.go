@@ -53,7 +53,7 @@ func (d directory) sync() error { return durablefile.SyncDirectory(d.fs, d.path)
 // readFile returns the contents of the named file, or nil if it does not exist. An unreadable block
 // fails its checksum like any other damage.
 func (d directory) readFile(name string) ([]byte, error) {
-	data, err := durablefile.ReadDamaged(d.fs, d.join(name))
+	data, err := durablefile.ReadCorrupt(d.fs, d.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

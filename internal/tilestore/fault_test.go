@@ -95,7 +95,7 @@ func TestSyncAfterOpenCoversEntriesOfKilledProcess(t *testing.T) {
 	}
 }
 
-func TestDamagedSegmentIsDetectedAndRepaired(t *testing.T) {
+func TestCorruptSegmentIsDetectedAndRepaired(t *testing.T) {
 	log, fs := newReferenceLog(3*testSegmentSize), vfs.NewMem()
 	createStore(t, getTestOptions(fs), log)
 	path := getSegmentPath(1)
@@ -145,7 +145,7 @@ func TestRepairRejectsOtherEntries(t *testing.T) {
 	testutil.RequireNoError(t, log.compare(store))
 }
 
-func TestDamagedTailOrRootsLeavesValidPrefix(t *testing.T) {
+func TestCorruptTailOrRootsLeavesValidPrefix(t *testing.T) {
 	const size = 2*testSegmentSize + 300
 	log, fs := newReferenceLog(size), vfs.NewMem()
 	createStore(t, getTestOptions(fs), log)
@@ -161,7 +161,7 @@ func TestDamagedTailOrRootsLeavesValidPrefix(t *testing.T) {
 	}
 }
 
-func TestOpenRejectsDamagedOrNewerManifest(t *testing.T) {
+func TestOpenRejectsCorruptOrNewerManifest(t *testing.T) {
 	fs := vfs.NewMem()
 	openStore(t, getTestOptions(fs))
 	newer := readTestFile(t, fs, manifestName)[:len(manifestMagic)+2]

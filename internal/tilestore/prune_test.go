@@ -242,7 +242,7 @@ func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
 	}
 }
 
-func TestCheckFindsDamageAndWrongLeafHashes(t *testing.T) {
+func TestCheckFindsCorruptionAndWrongLeafHashes(t *testing.T) {
 	const size = 4*testSegmentSize + 10
 	log, fs := newReferenceLog(size), vfs.NewMem()
 	var checkedCount uint64

@@ -8,7 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestDiscardRefusesAtItsLimitUntilAStoreIsDeleted(t *testing.T) {
+func TestDiscardRejectsAtItsLimitUntilAStoreIsDeleted(t *testing.T) {
 	options := getTestOptions(vfs.NewMem())
 	options.ReplacedDirectory = options.Directory + ".discarded"
 	for range maxReplacedStores {

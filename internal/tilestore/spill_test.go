@@ -77,7 +77,7 @@ func TestSpilledBundlesStayReadableWhileTheTailFileIsReplaced(t *testing.T) {
 	readers.Wait()
 }
 
-func TestDamagedSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
+func TestCorruptSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 	log, fs := newReferenceLog(testSegmentSize+10), vfs.NewMem()
 	store := openStore(t, getSpillOptions(fs))
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 3*TileWidth), store.Sync()))
@@ -99,7 +99,7 @@ func TestDamagedSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(store.RepairSegment(0, log.readBundle), log.compare(store)))
 }
 
-func TestDamagedSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) {
+func TestCorruptSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) {
 	const tileIndex = testSegmentSize/TileWidth + 1
 	log, fs := newReferenceLog(2*testSegmentSize), vfs.NewMem()
 	store := openStore(t, getSpillOptions(fs))
@@ -149,7 +149,7 @@ func (a *observedArchive) Put(ctx context.Context, name string, data *io.Section
 }
 
 // It measures the heap, so it must not run in parallel.
-func TestRepairAndArchivingHoldNoWholeSegmentInMemory(t *testing.T) {
+func TestRepairAndArchivingKeepNoWholeSegmentInMemory(t *testing.T) {
 	archive := &observedArchive{memoryArchive: memoryArchive{objects: map[string][]byte{}}}
 	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentHeight: largeSegmentHeight, ResidentBytes: 2 << 20, Archive: archive}
 	store := openStore(t, options)
@@ -181,7 +181,7 @@ func TestRepairAndArchivingHoldNoWholeSegmentInMemory(t *testing.T) {
 	}
 }
 
-func TestSegmentThatIsDamagedDuringItsUploadIsNotArchived(t *testing.T) {
+func TestSegmentThatIsCorruptDuringItsUploadIsNotArchived(t *testing.T) {
 	fs := vfs.NewMem()
 	options, archive := getTestOptions(fs), &observedArchive{memoryArchive: memoryArchive{objects: map[string][]byte{}}}
 	options.Archive = archive

@@ -72,7 +72,7 @@ func parseTailRecord(data []byte) (tailRecord, int) {
 
 // replayTail appends the longest run of intact records that continues the sealed segments.
 func (s *Store) replayTail() error {
-	file, err := durablefile.OpenDamaged(s.directory.fs, s.directory.join(tailName))
+	file, err := durablefile.OpenCorrupt(s.directory.fs, s.directory.join(tailName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

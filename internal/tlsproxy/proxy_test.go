@@ -156,7 +156,7 @@ func TestProxyForwardsWebSocketsAndStreams(t *testing.T) {
 	}
 }
 
-func TestProxyAnswersWhatItDoesNotForward(t *testing.T) {
+func TestProxyRespondsToWhatItDoesNotForward(t *testing.T) {
 	p := startProxy(t, 50*time.Millisecond, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
 	broken := startProxy(t, testTimeout, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	secure, plain := fmt.Sprint("https://", p.HTTPSListener.Addr()), fmt.Sprint("http://", p.HTTPListener.Addr())

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Request ChallengeRequest CAAName CAARequest Verdict Evidence Dissent Connection RecordSet
+//msgp:vartuple Request ChallengeRequest CAAName CAARequest Result Evidence Dissent Connection RecordSet
 //msgp:limit arrays:128
 
 // Request describes one challenge.
@@ -49,8 +49,8 @@ type CAARequest struct {
 	RetryPeriod time.Duration // as in ChallengeRequest
 }
 
-// Verdict is a perspective's reply. Corroborated is explicit so that an empty reply permits nothing.
-type Verdict struct {
+// Result is a perspective's reply. Corroborated is explicit so that an empty reply permits nothing.
+type Result struct {
 	Corroborated bool
 	Problem      *acme.Problem
 	PersistUntil int64 // as in Evidence

@@ -861,7 +861,7 @@ func (z *Request) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -880,7 +880,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -936,7 +936,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Verdict) Msgsize() (s int) {
+func (z *Result) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize
 	if z.Problem == nil {
 		s += msgp.NilSize

@@ -188,8 +188,8 @@ var getSiteTLSConfig = sync.OnceValue(func() *tls.Config {
 	return config
 })
 
-// answerQuery returns nil for no response.
-func (n *simulatedNetwork) answerQuery(packed []byte, isTCP bool) []byte {
+// respondToQuery returns nil for no response.
+func (n *simulatedNetwork) respondToQuery(packed []byte, isTCP bool) []byte {
 	var query dns.Msg
 	if query.Unpack(packed) != nil {
 		return nil
@@ -254,7 +254,7 @@ func (n *simulatedNetwork) dialResolver(ctx context.Context, network, address st
 		defer server.Close()
 		conn := dns.Conn{Conn: server}
 		if query, err := conn.ReadMsgHeader(nil); err == nil {
-			if response := n.answerQuery(query, true); response != nil {
+			if response := n.respondToQuery(query, true); response != nil {
 				_, _ = conn.Write(response)
 			}
 		}
@@ -283,7 +283,7 @@ func (c *datagramConn) Write(query []byte) (int, error) {
 	}
 	query = slices.Clone(query)
 	go func() {
-		if response := c.network.answerQuery(query, false); response != nil {
+		if response := c.network.respondToQuery(query, false); response != nil {
 			c.responses <- response
 		}
 	}()

@@ -184,13 +184,13 @@ func TestOverloadAfterALateFirstProbeIsALocalFailure(t *testing.T) {
 	checkProblem(t, problem, acme.ServerInternal, "overloaded")
 }
 
-func TestSilentDomainBehindUnboundIsTheSubscribersFailure(t *testing.T) {
+func TestUnresponsiveDomainBehindUnboundIsTheSubscribersFailure(t *testing.T) {
 	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, ResponseTimeout: 2 * time.Second}).checkCAA("silent.test")
 	checkProblem(t, problem, acme.DNS, "name servers")
 }
 
 // Unbound responds to the controls while the domain's queries are in progress.
-func TestSilentDomainBehindUnboundFailsAfterItsRetries(t *testing.T) {
+func TestUnresponsiveDomainBehindUnboundFailsAfterItsRetries(t *testing.T) {
 	t.Parallel()
 	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, RetryPeriod: DefaultRetryPeriod}).checkCAA("silent.test")
 	checkProblem(t, problem, acme.DNS, "")

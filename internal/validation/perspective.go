@@ -21,8 +21,8 @@ const remoteTimeoutFactor = firstAttemptTimeoutFactor + 1
 const reconnectDelay = 500 * time.Millisecond
 
 var (
-	validateMethod = rpc.NewMethod[ChallengeRequest, Verdict](600, "validation.Validate", rpc.RoleFrontend)
-	checkCAAMethod = rpc.NewMethod[CAARequest, Verdict](601, "validation.CheckCAA", rpc.RoleFrontend)
+	validateMethod = rpc.NewMethod[ChallengeRequest, Result](600, "validation.Validate", rpc.RoleFrontend)
+	checkCAAMethod = rpc.NewMethod[CAARequest, Result](601, "validation.CheckCAA", rpc.RoleFrontend)
 )
 
 // Perspective is a remote network perspective (Baseline Requirements, Section 3.2.2.9).
@@ -40,19 +40,19 @@ func (v *Validator) SetPerspectives(perspectives []Perspective) { v.perspectives
 func (v *Validator) ServePerspective(mux *rpc.Mux) {
 	slowValidations := semaphore.NewWeighted(int64(CountSlowSlots(v.config.MaxConcurrent)))
 	slowCAAChecks := semaphore.NewWeighted(int64(CountSlowSlots(v.config.MaxConcurrent)))
-	validateMethod.Handle(mux, func(request *ChallengeRequest, reply func(*Verdict, error)) {
-		go v.answerFrontend(reply, slowValidations, func(ctx context.Context) ([]byte, *acme.Problem) {
+	validateMethod.Handle(mux, func(request *ChallengeRequest, reply func(*Result, error)) {
+		go v.respondToFrontend(reply, slowValidations, func(ctx context.Context) ([]byte, *acme.Problem) {
 			return v.validateWithin(ctx, request.Request, request.RetryPeriod)
 		})
 	})
-	checkCAAMethod.Handle(mux, func(request *CAARequest, reply func(*Verdict, error)) {
-		go v.answerFrontend(reply, slowCAAChecks, func(ctx context.Context) ([]byte, *acme.Problem) { return v.checkCAAWithin(ctx, *request) })
+	checkCAAMethod.Handle(mux, func(request *CAARequest, reply func(*Result, error)) {
+		go v.respondToFrontend(reply, slowCAAChecks, func(ctx context.Context) ([]byte, *acme.Problem) { return v.checkCAAWithin(ctx, *request) })
 	})
 }
 
-// answerFrontend returns at once beyond MaxConcurrent checks, which bounds its goroutines. After SlowCheckAge, the check
+// respondToFrontend returns at once beyond MaxConcurrent checks, which bounds its goroutines. After SlowCheckAge, the check
 // continues only in one of slowSlots.
-func (v *Validator) answerFrontend(reply func(*Verdict, error), slowSlots *semaphore.Weighted, check func(context.Context) ([]byte, *acme.Problem)) {
+func (v *Validator) respondToFrontend(reply func(*Result, error), slowSlots *semaphore.Weighted, check func(context.Context) ([]byte, *acme.Problem)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	timer := time.AfterFunc(SlowCheckAge, func() {
@@ -71,9 +71,9 @@ func (v *Validator) answerFrontend(reply func(*Verdict, error), slowSlots *semap
 			reply(nil, err)
 			return
 		}
-		reply(&Verdict{Corroborated: true, PersistUntil: evidence.PersistUntil}, nil)
+		reply(&Result{Corroborated: true, PersistUntil: evidence.PersistUntil}, nil)
 	case !IsLocalFailure(problem):
-		reply(&Verdict{Problem: problem}, nil)
+		reply(&Result{Problem: problem}, nil)
 	case v.lifetime.Err() != nil: // The frontend repeats the call after a restart.
 		reply(nil, fmt.Errorf("%w: %s", rpc.ErrUnavailable, problem.Detail))
 	default:
@@ -88,12 +88,12 @@ func (v *Validator) getRemoteTimeout() time.Duration {
 // perspectiveResult is the reply of the perspective at index, or the error that replaced it.
 type perspectiveResult struct {
 	index   int
-	verdict *Verdict
+	verdict *Result
 	err     error
 }
 
 // callPerspective sends the check to perspective, which tries it for retryPeriod.
-func (c *check) callPerspective(perspective Perspective, retryPeriod time.Duration, done func(*Verdict, error)) {
+func (c *check) callPerspective(perspective Perspective, retryPeriod time.Duration, done func(*Result, error)) {
 	if c.evidence.Method == MethodCAA {
 		request := CAARequest{AccountURL: c.caa.AccountURL, Names: c.caa.Names, RetryPeriod: retryPeriod}
 		checkCAAMethod.Go(perspective.Caller, &request, c.getRemoteTimeout(), done)
@@ -111,7 +111,7 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 	results := make(chan perspectiveResult, len(perspectives)) // Each perspective has at most one call in progress.
 	startCall := func(index int) {
 		if ctx.Err() == nil {
-			c.callPerspective(perspectives[index], time.Until(retryDeadline), func(verdict *Verdict, err error) {
+			c.callPerspective(perspectives[index], time.Until(retryDeadline), func(verdict *Result, err error) {
 				results <- perspectiveResult{index, verdict, err}
 			})
 		}

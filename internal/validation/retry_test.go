@@ -225,7 +225,7 @@ func TestBrokenDomainsCauseFewProbes(t *testing.T) {
 	}
 }
 
-func TestDefiniteAnswerIsNotRetried(t *testing.T) {
+func TestDefiniteResponseIsNotRetried(t *testing.T) {
 	for description, test := range map[string]struct {
 		method, name string
 		network      *simulatedNetwork
@@ -462,7 +462,7 @@ func TestResolverThatDropsBurstsFailsNoHealthySite(t *testing.T) {
 }
 
 // Silent domains are almost all of the load, and share their batches with the other checks.
-func TestManySilentDomainsAreNoOverload(t *testing.T) {
+func TestManyUnresponsiveDomainsAreNoOverload(t *testing.T) {
 	t.Parallel()
 	for _, secondResolver := range []*simulatedNetwork{nil, {maxBurstSize: 2}} {
 		simulate(t, func(t *testing.T) {
@@ -507,7 +507,7 @@ func (f *fixture) countResults(n *simulatedNetwork, method, nameFormat string, c
 }
 
 // No attempt gets the answers for all names.
-func TestCAARetryKeepsTheAnswersOfOtherNames(t *testing.T) {
+func TestCAARetryKeepsTheResponsesOfOtherNames(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		failName := func(name string) fault {
 			return fault{responseCode: dns.RcodeServerFailure, matchesQuestion: func(q dns.Question) bool { return q.Name == name }}

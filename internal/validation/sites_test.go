@@ -87,8 +87,8 @@ func createSiteCertificate(key crypto.Signer) tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
 }
 
-// refuseLikeOpenSSL fails the handshake of a client that sends signature_algorithms_cert.
-func refuseLikeOpenSSL(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+// rejectLikeOpenSSL fails the handshake of a client that sends signature_algorithms_cert.
+func rejectLikeOpenSSL(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if slices.Contains(hello.Extensions, 50) {
 		return nil, errors.New("no suitable signature algorithm")
 	}
@@ -97,15 +97,15 @@ func refuseLikeOpenSSL(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 func TestRedirectToHTTPSServers(t *testing.T) {
 	for name, change := range map[string]func(*tls.Config){
-		"no signature_algorithms_cert": func(config *tls.Config) { config.GetConfigForClient = refuseLikeOpenSSL },
+		"no signature_algorithms_cert": func(config *tls.Config) { config.GetConfigForClient = rejectLikeOpenSSL },
 		"the same with TLS 1.2": func(config *tls.Config) {
-			config.GetConfigForClient, config.MaxVersion = refuseLikeOpenSSL, tls.VersionTLS12
+			config.GetConfigForClient, config.MaxVersion = rejectLikeOpenSSL, tls.VersionTLS12
 		},
 		"the same with HelloRetryRequest": func(config *tls.Config) {
-			config.GetConfigForClient, config.CurvePreferences = refuseLikeOpenSSL, []tls.CurveID{tls.CurveP384}
+			config.GetConfigForClient, config.CurvePreferences = rejectLikeOpenSSL, []tls.CurveID{tls.CurveP384}
 		},
 		"the same with a certificate request": func(config *tls.Config) {
-			config.GetConfigForClient, config.ClientAuth = refuseLikeOpenSSL, tls.RequestClientCert
+			config.GetConfigForClient, config.ClientAuth = rejectLikeOpenSSL, tls.RequestClientCert
 		},
 		"ML-DSA key": func(config *tls.Config) {
 			config.Certificates[0] = createSiteCertificate(testutil.Must(mldsa.GenerateKey(mldsa.MLDSA44())))
@@ -136,12 +136,12 @@ func TestRedirectToHTTPSServers(t *testing.T) {
 
 func TestTLSALPNSendsNoCertificateAlgorithms(t *testing.T) {
 	responder := newALPNResponder()
-	responder.config.GetConfigForClient = refuseLikeOpenSSL
+	responder.config.GetConfigForClient = rejectLikeOpenSSL
 	_, problem := newFixture(t, Config{TLSPort: responder.serve(t)}).validate(acme.ChallengeTLSALPN01, "a.test")
 	checkProblem(t, problem, "", "")
 }
 
-func TestRefusedHandshakeNamesTheCauses(t *testing.T) {
+func TestRejectedHandshakeNamesTheCauses(t *testing.T) {
 	port := serveConnections(t, func(conn net.Conn) {
 		_, _ = io.WriteString(conn, "\x15\x03\x03\x00\x02\x02\x28") // a fatal handshake_failure alert
 		_, _ = io.Copy(io.Discard, conn)

@@ -29,8 +29,8 @@ import (
 var (
 	// ErrHeadChanged says that another writer was first, or that the store has restarted. FindHead gives the new head.
 	ErrHeadChanged = errors.New("the archive has changed")
-	// ErrDamaged says that an object is corrupt or missing. Only a new generation repairs that.
-	ErrDamaged = errors.New("the archive is corrupt")
+	// ErrCorrupt says that an object is corrupt or missing. Only a new generation repairs that.
+	ErrCorrupt = errors.New("the archive is corrupt")
 	// ErrPruned says that a newer snapshot has replaced the requested data.
 	ErrPruned = errors.New("the archive has pruned the data")
 	// ErrForeign says that an object is intact, but was written by another CA or with another key.
@@ -86,11 +86,11 @@ func New(options Options) (*Archive, error) {
 	}, nil
 }
 
-// readObject returns the plaintext of an object that must exist, so that its absence is ErrDamaged and ErrNotFound.
+// readObject returns the plaintext of an object that must exist, so that its absence is ErrCorrupt and ErrNotFound.
 func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTag, error) {
 	data, err := a.store.Get(ctx, name)
 	if errors.Is(err, ErrNotFound) {
-		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrDamaged, name, ErrNotFound)
+		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, ErrNotFound)
 	}
 	if err != nil {
 		return nil, objectTag{}, fmt.Errorf("reading %s: %w", name, err)

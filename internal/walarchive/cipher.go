@@ -93,7 +93,7 @@ func (c *objectCipher) encrypt(name string, plaintext []byte) []byte {
 // decrypt returns the decompressed content, and overwrites object.
 func (c *objectCipher) decrypt(name string, object []byte) ([]byte, objectTag, error) {
 	if err := CheckObject(object); err != nil {
-		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
 	header := object[:headerSize]
 	if !bytes.HasPrefix(header, append([]byte(objectMagic), c.keyID...)) {
@@ -107,7 +107,7 @@ func (c *objectCipher) decrypt(name string, object []byte) ([]byte, objectTag, e
 		plaintext, err = decompressContent(plaintext)
 	}
 	if err != nil {
-		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
 	return plaintext, tag, nil
 }

@@ -49,8 +49,8 @@ func TestScrubberFindsEachCorruptOrMissingObject(t *testing.T) {
 				requireErrorIs(t, store.Delete(t.Context(), name), nil)
 			}
 			archive := newTestArchive(t, store, 1)
-			if err := runScrubCycles(t, archive); !errors.Is(err, ErrDamaged) {
-				t.Fatalf("error = %v for %s with isDeleted %t, expected ErrDamaged", err, name, isDeleted)
+			if err := runScrubCycles(t, archive); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("error = %v for %s with isDeleted %t, expected ErrCorrupt", err, name, isDeleted)
 			}
 
 			// Another leader repairs the archive.
@@ -73,7 +73,7 @@ func TestOneCorruptPartEndsTheReuseOfAll(t *testing.T) {
 	for _, part := range snapshot.parts {
 		store.Corrupt(archive.names.formatBlobName(part.blob))
 	}
-	requireErrorIs(t, runScrubCycles(t, archive), ErrDamaged)
+	requireErrorIs(t, runScrubCycles(t, archive), ErrCorrupt)
 	requireState(t, commitSnapshot(t, archive, makeRecords(100), SnapshotInfo{Generation: 1, Index: 8}), makeRecords(100))
 }
 
@@ -96,7 +96,7 @@ func TestReadLogReturnsTheIntactPrefix(t *testing.T) {
 		t.Fatalf("batch = %+v, %v, expected the entries 7 to 12", batch, err)
 	}
 	_, err = archive.ReadLog(t.Context(), 1, 12, 1<<20)
-	requireErrorIs(t, err, ErrDamaged)
+	requireErrorIs(t, err, ErrCorrupt)
 }
 
 func TestCorruptHeadIsIdentifiedByItsName(t *testing.T) {
@@ -104,11 +104,11 @@ func TestCorruptHeadIsIdentifiedByItsName(t *testing.T) {
 	store.Corrupt(listNames(store, "log")[0])
 	archive := newTestArchive(t, store, 1)
 	head, err := archive.FindHead(t.Context())
-	if err != nil || !head.IsDamaged || head.Generation != 1 || head.FirstIndex != 19 {
+	if err != nil || !head.IsCorrupt || head.Generation != 1 || head.FirstIndex != 19 {
 		t.Fatalf("head = %+v, %v, expected a corrupt one at index 19 of generation 1", head, err)
 	}
 	_, err = archive.Append(t.Context(), head, 1, makeBatch(head.Last, 1, "leader"))
-	requireErrorIs(t, err, ErrDamaged)
+	requireErrorIs(t, err, ErrCorrupt)
 }
 
 func TestObjectsAreBoundToTheKeyTheCAAndTheName(t *testing.T) {
@@ -133,7 +133,7 @@ func TestObjectsAreBoundToTheKeyTheCAAndTheName(t *testing.T) {
 		}
 		for _, otherName := range []string{"other" + strings.TrimPrefix(name, "group"), name[:len(name)-1] + "x"} {
 			_, _, err = archive.cipher.decrypt(otherName, bytes.Clone(data))
-			requireErrorIs(t, err, ErrDamaged)
+			requireErrorIs(t, err, ErrCorrupt)
 		}
 	}
 }
@@ -153,7 +153,7 @@ func TestAppendIsFenced(t *testing.T) {
 			for _, name := range store.ListNames() {
 				requireErrorIs(t, store.Delete(t.Context(), name), nil)
 			}
-		}, ErrDamaged},
+		}, ErrCorrupt},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
@@ -291,8 +291,8 @@ func TestAppendNamesAnEmptiedOrOldBucket(t *testing.T) {
 			testutil.RequireNoError(t, store.Delete(t.Context(), name))
 		}
 		_, err := archive.Append(t.Context(), head, 1, makeBatch(head.Last, 1, "leader"))
-		if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error = %v, expected ErrDamaged with %q", err, expected)
+		if !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected ErrCorrupt with %q", err, expected)
 		}
 	}
 }
@@ -308,5 +308,5 @@ func TestScrubberRepeatsALogThatGrowsBetweenAllSteps(t *testing.T) {
 		appendObjects(t, archive, 1, 1)
 		err = scrubber.Step(t.Context())
 	}
-	requireErrorIs(t, err, ErrDamaged)
+	requireErrorIs(t, err, ErrCorrupt)
 }

@@ -16,8 +16,8 @@ type Head struct {
 	Generation, FirstIndex uint64
 	Last                   EntryID
 	IsSuspended            bool
-	// IsDamaged says that the object is unreadable, so that Last and IsSuspended are unknown.
-	IsDamaged bool
+	// IsCorrupt says that the object is unreadable, so that Last and IsSuspended are unknown.
+	IsCorrupt bool
 	tag       objectTag
 }
 
@@ -51,7 +51,7 @@ func (a *Archive) FindHead(ctx context.Context) (Head, error) {
 			return head, nil
 		}
 		object, err := a.readLogObject(ctx, position)
-		if err != nil && !errors.Is(err, ErrDamaged) {
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return Head{}, err
 		}
 		if err == nil {
@@ -61,7 +61,7 @@ func (a *Archive) FindHead(ctx context.Context) (Head, error) {
 			return head, nil
 		}
 		// The object may have been pruned since the listing.
-		head.IsDamaged = true
+		head.IsCorrupt = true
 		err = a.CheckHead(ctx, head)
 		if err == nil {
 			return head, nil
@@ -98,7 +98,7 @@ func checkNewest(name string, incarnation uint64, expectedName string, expectedI
 // The conditional create decides between two writers with the same head. It does not stop a writer whose name has been
 // pruned, whose generation has been closed, or whose store has been emptied. So Append then lists the newest two
 // objects, and succeeds only if they are the new object and, within a generation, head. It returns ErrHeadChanged if
-// another writer was first or the store has restarted, ErrDamaged if head is missing, and ErrForeign. After any error the object
+// another writer was first or the store has restarted, ErrCorrupt if head is missing, and ErrForeign. After any error the object
 // may exist.
 func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batch Batch) (Head, error) {
 	if err := checkBatch(head, generation, batch); err != nil {
@@ -125,7 +125,7 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 		if newest[1] == "" {
 			cause = "is empty but for the new object"
 		}
-		err = fmt.Errorf("%w: its log %s: the predecessor of %s is %q, expected %s", ErrDamaged, cause, name, newest[1], expected)
+		err = fmt.Errorf("%w: its log %s: the predecessor of %s is %q, expected %s", ErrCorrupt, cause, name, newest[1], expected)
 	}
 	if err != nil {
 		return Head{}, cmp.Or(a.undoForeignAppend(ctx, name, names), err)
@@ -168,8 +168,8 @@ func checkBatch(head Head, generation uint64, batch Batch) error {
 		return fmt.Errorf("%w: generation %d has replaced generation %d", ErrHeadChanged, head.Generation, generation)
 	case generation > head.Generation:
 		return nil
-	case head.IsDamaged:
-		return fmt.Errorf("%w: the newest object of generation %d is unreadable", ErrDamaged, generation)
+	case head.IsCorrupt:
+		return fmt.Errorf("%w: the newest object of generation %d is unreadable", ErrCorrupt, generation)
 	case batch.Previous != head.Last:
 		return fmt.Errorf("the batch follows the entry %+v, but the head is %+v", batch.Previous, head.Last)
 	case len(batch.Entries) == 0:

@@ -96,7 +96,7 @@ func (w *interleaving) requireExpected(err error, expected ...error) {
 // runLeader appends from the head that it has found, however long it is paused, as a cloned group would.
 func (w *interleaving) runLeader(ctx context.Context, archive *Archive, store *pausingStore) {
 	head, err := archive.FindHead(ctx)
-	if head.IsDamaged {
+	if head.IsCorrupt {
 		w.t.Fatalf("the head %+v is reported as corrupt", head)
 	}
 	for err == nil {

@@ -85,7 +85,7 @@ func (a *Archive) readLogObject(ctx context.Context, position logPosition) (*log
 	}
 	object, err := decodeLogObject(plaintext)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
 	object.position = position
 	object.tag = tag

@@ -9,7 +9,7 @@ import (
 
 // ReadLog returns whole consecutive objects of a generation, from the one that contains afterIndex+1, until they have
 // maxBytes. If an object is unreadable, it returns the objects before it, or the error if there are none: ErrPruned if
-// the generation's log starts later, and ErrDamaged for a gap or a corrupt object. afterIndex is below the head.
+// the generation's log starts later, and ErrCorrupt for a gap or a corrupt object. afterIndex is below the head.
 //
 // A fenced writer can leave an object at a pruned name, with entries that were never acknowledged. No object follows
 // it in the hash chain. So ReadLog returns an object only if it has read its successor, or if no snapshot permits
@@ -102,7 +102,7 @@ func (a *Archive) readChain(ctx context.Context, positions []logPosition, maxByt
 				return chain, errs[index]
 			}
 			if len(chain) > 0 && !object.follows(chain[len(chain)-1]) {
-				return chain, fmt.Errorf("%w: %s does not follow the preceding object", ErrDamaged, a.names.formatLogName(object.position))
+				return chain, fmt.Errorf("%w: %s does not follow the preceding object", ErrCorrupt, a.names.formatLogName(object.position))
 			}
 			chain = append(chain, object)
 			size += object.size
@@ -117,7 +117,7 @@ func (a *Archive) readChain(ctx context.Context, positions []logPosition, maxByt
 // mayBePruned reports whether the object at position may have been deleted by pruning, and created again.
 func (a *Archive) mayBePruned(ctx context.Context, position logPosition) (bool, error) {
 	newest, err := a.findManifest(ctx)
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrCorrupt) {
 		head, _, err := a.findNewestPosition(ctx)
 		return head != position, err
 	}
@@ -148,7 +148,7 @@ func (a *Archive) findFirstNeededName(ctx context.Context, snapshot *manifest) (
 
 // explainUnreadableIndex distinguishes pruning from corruption. readErr is nil if no object contains the index.
 func (a *Archive) explainUnreadableIndex(ctx context.Context, generation, index uint64, readErr error) error {
-	if readErr != nil && !errors.Is(readErr, ErrDamaged) {
+	if readErr != nil && !errors.Is(readErr, ErrCorrupt) {
 		return readErr
 	}
 	newest, err := a.findManifest(ctx)
@@ -161,5 +161,5 @@ func (a *Archive) explainUnreadableIndex(ctx context.Context, generation, index 
 	if readErr != nil {
 		return readErr
 	}
-	return fmt.Errorf("%w: no object contains index %d of generation %d", ErrDamaged, index, generation)
+	return fmt.Errorf("%w: no object contains index %d of generation %d", ErrCorrupt, index, generation)
 }

@@ -96,7 +96,7 @@ func (a *Archive) readManifest(ctx context.Context, sequence uint64) (*manifest,
 	}
 	decoded, err := decodeManifest(plaintext)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
 	decoded.sequence = sequence
 	return decoded, nil
@@ -123,9 +123,9 @@ func readNewest[T any](ctx context.Context, a *Archive, read func(context.Contex
 	}
 }
 
-// classifySnapshotError turns ErrDamaged into ErrPruned if the snapshot is no longer the newest.
+// classifySnapshotError turns ErrCorrupt into ErrPruned if the snapshot is no longer the newest.
 func (a *Archive) classifySnapshotError(ctx context.Context, sequence uint64, readErr error) error {
-	if !errors.Is(readErr, ErrDamaged) {
+	if !errors.Is(readErr, ErrCorrupt) {
 		return readErr
 	}
 	newest, _, err := a.findNewestSequence(ctx)

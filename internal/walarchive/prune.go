@@ -95,7 +95,7 @@ func (a *Archive) listReplacedBlobs(ctx context.Context, snapshot *Snapshot, kep
 		switch {
 		case err == nil:
 			neededBlobs = append(neededBlobs, keptSnapshot.listBlobs()...)
-		case errors.Is(err, ErrDamaged): // It may name any blob up to its own sequence number.
+		case errors.Is(err, ErrCorrupt): // It may name any blob up to its own sequence number.
 			startAfter = max(startAfter, a.names.formatBlobPrefix(kept.sequence+1))
 		default:
 			return nil, err

@@ -40,7 +40,7 @@ func (a *Archive) NewScrubber(term uint64) *Scrubber {
 	return &Scrubber{archive: a, startFraction: term * 0x9e3779b97f4a7c15 >> 32}
 }
 
-// Step verifies the head, the manifest and the next objects. It returns ErrDamaged only for corruption of the newest
+// Step verifies the head, the manifest and the next objects. It returns ErrCorrupt only for corruption of the newest
 // generation, never for a race with pruning. An empty or suspended archive need not be complete, so it is not checked.
 func (s *Scrubber) Step(ctx context.Context) error {
 	s.stepBytes = 0
@@ -48,15 +48,15 @@ func (s *Scrubber) Step(ctx context.Context) error {
 	if err != nil || head.Generation == 0 || head.IsSuspended {
 		return err
 	}
-	if head.IsDamaged {
-		return fmt.Errorf("%w: %s is unreadable", ErrDamaged, s.archive.formatHeadName(head))
+	if head.IsCorrupt {
+		return fmt.Errorf("%w: %s is unreadable", ErrCorrupt, s.archive.formatHeadName(head))
 	}
 	err = s.verifyGeneration(ctx, head)
 	if errors.Is(err, ErrPruned) {
 		s.lastObject = nil
 		return nil
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrCorrupt) {
 		s.snapshot = nil
 		s.lastObject = nil
 	}
@@ -74,7 +74,7 @@ func (s *Scrubber) verifyGeneration(ctx context.Context, head Head) error {
 		return err
 	}
 	if s.snapshot == nil || s.snapshot.Generation < head.Generation {
-		return fmt.Errorf("%w: generation %d has no snapshot", ErrDamaged, head.Generation)
+		return fmt.Errorf("%w: generation %d has no snapshot", ErrCorrupt, head.Generation)
 	}
 	if s.snapshot.Generation > head.Generation {
 		return nil // It is newer than the head that this step has read.
@@ -120,7 +120,7 @@ func (s *Scrubber) verifyParts(ctx context.Context) error {
 			return nil
 		}
 		_, err := s.snapshot.ReadPart(ctx, parts[index].name)
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrCorrupt) {
 			// The missing blob tells every later writer not to reuse this snapshot's parts.
 			return errors.Join(err, s.archive.store.Delete(ctx, s.archive.names.formatBlobName(parts[index].blob)))
 		}
@@ -147,10 +147,10 @@ func (s *Scrubber) verifyLog(ctx context.Context, head Head) error {
 	objects, err := s.archive.readLogObjects(ctx, head.Generation, afterIndex, scrubStepObjects, scrubStepBytes)
 	if errors.Is(err, ErrPruned) {
 		// The log after the newest snapshot is never pruned.
-		err = fmt.Errorf("%w: the log does not continue after index %d: %s", ErrDamaged, afterIndex, err.Error())
+		err = fmt.Errorf("%w: the log does not continue after index %d: %s", ErrCorrupt, afterIndex, err.Error())
 	}
 	if err == nil && s.lastObject != nil && !objects[0].follows(s.lastObject) {
-		err = fmt.Errorf("%w: %s does not follow the preceding object", ErrDamaged, s.archive.names.formatLogName(objects[0].position))
+		err = fmt.Errorf("%w: %s does not follow the preceding object", ErrCorrupt, s.archive.names.formatLogName(objects[0].position))
 	}
 	if err != nil {
 		return s.archive.classifySnapshotError(ctx, s.snapshot.manifest.sequence, err)

@@ -11,7 +11,7 @@ import (
 const statePartPrefix = "state/"
 
 // Snapshot is a group's state at one index: its state database, and named parts with its other data. It is safe for
-// concurrent use. A read returns ErrPruned if a newer snapshot has replaced the part, and otherwise ErrDamaged for a
+// concurrent use. A read returns ErrPruned if a newer snapshot has replaced the part, and otherwise ErrCorrupt for a
 // part that is corrupt or missing.
 type Snapshot struct {
 	Generation, Index uint64
@@ -35,7 +35,7 @@ func (a *Archive) newSnapshot(root *manifest, parts []part) *Snapshot {
 	return snapshot
 }
 
-// FindSnapshot returns the newest snapshot, or nil if there is none. It returns ErrDamaged if its manifest is unreadable.
+// FindSnapshot returns the newest snapshot, or nil if there is none. It returns ErrCorrupt if its manifest is unreadable.
 func (a *Archive) FindSnapshot(ctx context.Context) (*Snapshot, error) {
 	return readNewest(ctx, a, a.readSnapshot)
 }
@@ -53,7 +53,7 @@ func (a *Archive) readSnapshot(ctx context.Context, sequence uint64) (*Snapshot,
 		}
 		lists[index], err = decodePartList(plaintext)
 		if err != nil {
-			return fmt.Errorf("%w: part list %d of snapshot %d: %w", ErrDamaged, index, sequence, err)
+			return fmt.Errorf("%w: part list %d of snapshot %d: %w", ErrCorrupt, index, sequence, err)
 		}
 		return nil
 	})
@@ -96,7 +96,7 @@ func (s *Snapshot) ListParts(prefix string) []string {
 func (s *Snapshot) ReadPart(ctx context.Context, name string) ([]byte, error) {
 	index, exists := s.searchPart(name)
 	if !exists {
-		return nil, fmt.Errorf("%w: snapshot %d has no part %q", ErrDamaged, s.manifest.sequence, name)
+		return nil, fmt.Errorf("%w: snapshot %d has no part %q", ErrCorrupt, s.manifest.sequence, name)
 	}
 	data, err := s.archive.readBlob(ctx, s.parts[index].blob)
 	return data, s.archive.classifySnapshotError(ctx, s.manifest.sequence, err)
@@ -118,7 +118,7 @@ func DecodeParts[T any](ctx context.Context, s *Snapshot, names []string, decode
 				return err
 			}
 			if results[index-1], err = decode(data); err != nil {
-				return fmt.Errorf("%w: part %q: %w", ErrDamaged, window[index-1], err)
+				return fmt.Errorf("%w: part %q: %w", ErrCorrupt, window[index-1], err)
 			}
 			return nil
 		})

@@ -64,7 +64,7 @@ func (a *Archive) BeginSnapshot(ctx context.Context) (*SnapshotWriter, error) {
 		w.sequence += head.generation
 	} else {
 		w.parent, err = a.readSnapshot(ctx, parentSequence)
-		if err != nil && !errors.Is(err, ErrDamaged) {
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return nil, err
 		}
 	}
@@ -99,7 +99,7 @@ func (a *Archive) listStoredBlobs(ctx context.Context) (map[string]bool, error) 
 func (a *Archive) checkBlobsExist(snapshot *Snapshot, stored map[string]bool) error {
 	for _, blob := range snapshot.listBlobs() {
 		if name := a.names.formatBlobName(blob); !stored[name] {
-			return fmt.Errorf("%w: %s: %w", ErrDamaged, name, ErrNotFound)
+			return fmt.Errorf("%w: %s: %w", ErrCorrupt, name, ErrNotFound)
 		}
 	}
 	return nil
@@ -176,7 +176,7 @@ func (w *SnapshotWriter) uploadBlob(ctx context.Context, name string, data []byt
 	a := w.archive
 	if w.uploadedNames[name] {
 		_, _, err := a.readObject(ctx, name)
-		if !errors.Is(err, ErrDamaged) {
+		if !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		if !errors.Is(err, ErrNotFound) {

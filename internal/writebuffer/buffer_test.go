@@ -35,8 +35,8 @@ func openBuffer(t *testing.T, fs vfs.FS) *Buffer {
 // model is the expected contents of a Reader.
 type model map[string]string
 
-// drawKey returns a short key, or one of several that share a hash chain.
-func drawKey(random *rand.Rand, table byte) string {
+// sampleKey returns a short key, or one of several that share a hash chain.
+func sampleKey(random *rand.Rand, table byte) string {
 	key := fmt.Sprintf("%c%02d", table, random.IntN(30))
 	if random.IntN(2) == 0 {
 		key += fmt.Sprint(strings.Repeat("-", prefixBytes), random.IntN(5))
@@ -48,10 +48,10 @@ func drawKey(random *rand.Rand, table byte) string {
 func (m model) update(random *rand.Rand, buffer *Buffer, step int) {
 	for range random.IntN(8) {
 		table := "abs"[random.IntN(3)]
-		key, value := drawKey(random, table), strings.Repeat(fmt.Sprint(step), random.IntN(3))
+		key, value := sampleKey(random, table), strings.Repeat(fmt.Sprint(step), random.IntN(3))
 		switch choice := random.IntN(200); {
 		case choice < 10:
-			upper := drawKey(random, table)
+			upper := sampleKey(random, table)
 			buffer.DeleteRange([]byte(key), []byte(upper))
 			maps.DeleteFunc(m, func(candidate, _ string) bool { return key <= candidate && candidate < upper })
 			continue
@@ -77,7 +77,7 @@ func (m model) check(t *testing.T, random *rand.Rand, reader Reader) {
 	t.Helper()
 	keys := slices.Sorted(maps.Keys(m))
 	for _, table := range []byte("abs") {
-		key := drawKey(random, table)
+		key := sampleKey(random, table)
 		expected, exists := m[key]
 		if actual, err := reader.Get([]byte(key)); err != nil || (actual != nil) != exists || string(actual) != expected {
 			t.Fatalf("key %q has the value %.20q and error %v, expected %.20q, existing: %v", key, actual, err, expected, exists)
@@ -87,7 +87,7 @@ func (m model) check(t *testing.T, random *rand.Rand, reader Reader) {
 			t.Fatalf("table %c has a key above the bound %q, or the error %v", table, bound, err)
 		}
 		chain := key[:3] + strings.Repeat("-", prefixBytes)
-		for _, bounds := range [][2]string{{key[:1], "z"}, {key, drawKey(random, table)}, {chain + "1", chain + "4"}} {
+		for _, bounds := range [][2]string{{key[:1], "z"}, {key, sampleKey(random, table)}, {chain + "1", chain + "4"}} {
 			remaining := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return key[0] != table || key < bounds[0] || key >= bounds[1] })
 			err := reader.Scan([]byte(bounds[0]), []byte(bounds[1]), func(key, value []byte) (bool, error) {
 				if len(remaining) == 0 || string(key) != remaining[0] || string(value) != m[remaining[0]] {

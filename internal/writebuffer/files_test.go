@@ -44,7 +44,7 @@ func flushUpdate(t testing.TB, buffer *Buffer, write func()) {
 	testutil.RequireNoError(t, buffer.Flush())
 }
 
-func TestFilesAnswerLookupsLikeTheDatabase(t *testing.T) {
+func TestFilesServeLookupsLikeTheDatabase(t *testing.T) {
 	const keyCount = 4000
 	// Keys with the same quotient differ only after the abbreviated part, and fill up to several blocks.
 	for _, divisor := range []uint64{1, 7, 200} {

@@ -21,7 +21,7 @@ func signSealedSizes(nonceCount byte) (ca *mtc.Verifier, bodies [][]byte) {
 	return signer.Verifier(), bodies
 }
 
-func TestSealedSizeAnswersOnlyItsNonceAndLog(t *testing.T) {
+func TestSealedSizeIsValidOnlyForItsNonceAndLog(t *testing.T) {
 	for nonceCount := byte(1); nonceCount <= 9; nonceCount++ {
 		ca, bodies := signSealedSizes(nonceCount)
 		for i, body := range bodies {

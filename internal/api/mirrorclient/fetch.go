@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/mtc"
 )
 

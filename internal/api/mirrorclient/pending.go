@@ -7,8 +7,8 @@ import (
 	"math"
 	"net/http"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )

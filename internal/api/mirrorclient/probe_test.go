@@ -5,8 +5,8 @@ import (
 	"net/http/httputil"
 	"testing"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/testutil"
 )
 

@@ -3,8 +3,8 @@ package mirrorclient
 import (
 	"net/http"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/mtc"
 )
 

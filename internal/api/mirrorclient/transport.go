@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"heliotrope.example/mtca/internal/hostdial"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/hostdial"
 	"heliotrope.example/mtca/internal/useragent"
 )
 

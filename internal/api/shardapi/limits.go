@@ -7,7 +7,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-//msgp:vartuple Demand Event Refusal EventsRequest EventsReply OrderLimits Denial
+//msgp:vartuple QuotaRequest Event Rejection EventsRequest EventsReply OrderLimits Denial
 
 // Action is what an event does to a counter.
 type Action uint8
@@ -20,23 +20,23 @@ const (
 	ActionCharge
 	// ActionCount counts the event even at the limit, and ends its hold.
 	ActionCount
-	// ActionHold reserves one event of the allowance for HoldLifetime. An event has at most one hold.
-	ActionHold
-	// ActionRefund reverts the ActionCharge or ActionHold of the same event.
+	// ActionReserve reserves one event of the allowance for ReservationLifetime. An event has at most one hold.
+	ActionReserve
+	// ActionRefund reverts the ActionCharge or ActionReserve of the same event.
 	ActionRefund
 )
 
-// HoldLifetime outlasts a validation and the attempts to store its result.
-const HoldLifetime = time.Minute
+// ReservationLifetime outlasts a validation and the attempts to store its result.
+const ReservationLifetime = time.Minute
 
-// Demand applies an action to the counter with Key, whose limit is a burst of Count events, and then Count in each Period.
+// QuotaRequest applies an action to the counter with Key, whose limit is a burst of Count events, and then Count in each Period.
 // Shards have no configuration of limits, so a reload of the frontends changes them.
-type Demand struct {
+type QuotaRequest struct {
 	Key    uint64
 	Count  int64
 	Period time.Duration
 	Action Action
-	// WaivedBy is the lowest exemption with which a new order skips the demand. Only OrderLimits.Demands uses it.
+	// WaivedBy is the lowest exemption with which a new order skips the demand. Only OrderLimits.QuotaRequests uses it.
 	WaivedBy Exemption
 }
 
@@ -45,8 +45,8 @@ type Event struct {
 	// ID makes an event count once, however often it is sent. It is 0 inside a command that is idempotent itself.
 	ID uint64
 	// Job identifies the sender. A charge that two jobs have demanded is not refunded, because the other may rely on it.
-	Job     JobID
-	Demands []Demand
+	Job           JobID
+	QuotaRequests []QuotaRequest
 }
 
 // GetEventID returns the Event.ID of the order's creation and finalization, which never charge the same counter.
@@ -55,8 +55,8 @@ func (id OrderID) GetEventID() uint64 { return binary.BigEndian.Uint64(id[8:]) |
 // GetEventID returns the Event.ID of the authorization's validation.
 func (id AuthorizationID) GetEventID() uint64 { return id.Order.GetEventID() ^ (uint64(id.Index) + 1) }
 
-// Refusal names the demand that has rejected an event.
-type Refusal struct {
+// Rejection names the demand that has rejected an event.
+type Rejection struct {
 	Key uint64
 	// Wait is the time until the limit allows an event, or 0 if holds have the rest of the allowance.
 	Wait time.Duration
@@ -66,7 +66,7 @@ type Refusal struct {
 type EventsRequest struct{ Events []Event }
 
 // EventsReply holds a refusal or nil for each event.
-type EventsReply struct{ Refusals []*Refusal }
+type EventsReply struct{ Rejections []*Rejection }
 
 // Precedent says who has recently obtained a certificate for exactly the identifiers of an order.
 type Precedent uint8
@@ -96,8 +96,8 @@ const (
 
 // OrderLimits holds what the leader needs to select the exemption of a new order, and to apply the remaining limits.
 type OrderLimits struct {
-	// Demands has those on this shard's counters.
-	Demands []Demand
+	// QuotaRequests has those on this shard's counters.
+	QuotaRequests []QuotaRequest
 	// MinExemption is the lowest exemption for which the frontend has applied every demand on other shards.
 	MinExemption Exemption
 	// Precedent is the highest that other shards have reported.
@@ -108,9 +108,9 @@ type OrderLimits struct {
 	Replacement Exemption
 	// An exempt order is charged to the following counters instead, and refunded when it is finalized. They therefore bound the
 	// exempt orders that yield no certificate. ReplacementAttempts has that of the replaced certificate, if it is on this shard.
-	ReplacementAttempts []Demand
+	ReplacementAttempts []QuotaRequest
 	// RenewalAttempts is for the account's name set, and TransferAttempts for all its name sets with PrecedentOtherAccount.
-	RenewalAttempts, TransferAttempts Demand
+	RenewalAttempts, TransferAttempts QuotaRequest
 	// IsDryRun only asks whether the order would be accepted.
 	IsDryRun bool
 }
@@ -119,8 +119,8 @@ type OrderLimits struct {
 type Denial struct {
 	// Exemption is the one that a new order would have.
 	Exemption Exemption
-	// Refusal is nil if Exemption is below OrderLimits.MinExemption, or because of OrderLimits.RequiresPrecedent.
-	Refusal *Refusal
+	// Rejection is nil if Exemption is below OrderLimits.MinExemption, or because of OrderLimits.RequiresPrecedent.
+	Rejection *Rejection
 	// HasPrecedent is the Order.Renewal that a new order would have.
 	HasPrecedent bool
 }

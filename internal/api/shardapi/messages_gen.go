@@ -1061,7 +1061,7 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.LacksEarlierMark)
+	o = msgp.AppendBool(o, z.IsMissingEarlierMark)
 	if z.Predecessor == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1139,7 +1139,7 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Charges) >= int(zb0002) {
 			z.Charges = (z.Charges)[:zb0002]
 		} else {
-			z.Charges = make([]Demand, zb0002)
+			z.Charges = make([]QuotaRequest, zb0002)
 		}
 		for za0002 := range z.Charges {
 			bts, err = z.Charges[za0002].UnmarshalMsg(bts)
@@ -1151,9 +1151,9 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.LacksEarlierMark, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsMissingEarlierMark, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LacksEarlierMark")
+			err = msgp.WrapError(err, "IsMissingEarlierMark")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1226,106 +1226,18 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Key)
-	o = msgp.AppendInt64(o, z.Count)
-	o = msgp.AppendDuration(o, z.Period)
-	o = msgp.AppendUint8(o, uint8(z.Action))
-	o = msgp.AppendUint8(o, uint8(z.WaivedBy))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Count")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Period, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Period")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Action")
-				return
-			}
-			z.Action = Action(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WaivedBy")
-				return
-			}
-			z.WaivedBy = Exemption(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Demand) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Denial) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Exemption))
-	if z.Refusal == nil {
+	if z.Rejection == nil {
 		o = msgp.AppendNil(o)
 	} else {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Refusal.Key)
-		o = msgp.AppendDuration(o, z.Refusal.Wait)
+		o = msgp.AppendUint64(o, z.Rejection.Key)
+		o = msgp.AppendDuration(o, z.Rejection.Wait)
 	}
 	o = msgp.AppendBool(o, z.HasPrecedent)
 	return
@@ -1357,29 +1269,29 @@ func (z *Denial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Refusal = nil
+			z.Rejection = nil
 		} else {
-			if z.Refusal == nil {
-				z.Refusal = new(Refusal)
+			if z.Rejection == nil {
+				z.Rejection = new(Rejection)
 			}
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Refusal")
+				err = msgp.WrapError(err, "Rejection")
 				return
 			}
 			for zb0003 > 0 {
-				z.Refusal.Key, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Rejection.Key, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Refusal", "Key")
+					err = msgp.WrapError(err, "Rejection", "Key")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Refusal.Wait, bts, err = msgp.ReadDurationBytes(bts)
+				z.Rejection.Wait, bts, err = msgp.ReadDurationBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Refusal", "Wait")
+					err = msgp.WrapError(err, "Rejection", "Wait")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -1420,7 +1332,7 @@ func (z *Denial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Denial) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size
-	if z.Refusal == nil {
+	if z.Rejection == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.DurationSize
@@ -1436,11 +1348,11 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint32(o, uint32(z.Job))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Demands)))
-	for za0001 := range z.Demands {
-		o, err = z.Demands[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.QuotaRequests)))
+	for za0001 := range z.QuotaRequests {
+		o, err = z.QuotaRequests[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Demands", za0001)
+			err = msgp.WrapError(err, "QuotaRequests", za0001)
 			return
 		}
 	}
@@ -1479,18 +1391,18 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Demands")
+			err = msgp.WrapError(err, "QuotaRequests")
 			return
 		}
-		if cap(z.Demands) >= int(zb0003) {
-			z.Demands = (z.Demands)[:zb0003]
+		if cap(z.QuotaRequests) >= int(zb0003) {
+			z.QuotaRequests = (z.QuotaRequests)[:zb0003]
 		} else {
-			z.Demands = make([]Demand, zb0003)
+			z.QuotaRequests = make([]QuotaRequest, zb0003)
 		}
-		for za0001 := range z.Demands {
-			bts, err = z.Demands[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.QuotaRequests {
+			bts, err = z.QuotaRequests[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Demands", za0001)
+				err = msgp.WrapError(err, "QuotaRequests", za0001)
 				return
 			}
 		}
@@ -1512,8 +1424,8 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Demands {
-		s += z.Demands[za0001].Msgsize()
+	for za0001 := range z.QuotaRequests {
+		s += z.QuotaRequests[za0001].Msgsize()
 	}
 	return
 }
@@ -1523,15 +1435,15 @@ func (z *EventsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
-	for za0001 := range z.Refusals {
-		if z.Refusals[za0001] == nil {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rejections)))
+	for za0001 := range z.Rejections {
+		if z.Rejections[za0001] == nil {
 			o = msgp.AppendNil(o)
 		} else {
 			// array header, size 2
 			o = append(o, 0x92)
-			o = msgp.AppendUint64(o, z.Refusals[za0001].Key)
-			o = msgp.AppendDuration(o, z.Refusals[za0001].Wait)
+			o = msgp.AppendUint64(o, z.Rejections[za0001].Key)
+			o = msgp.AppendDuration(o, z.Rejections[za0001].Wait)
 		}
 	}
 	return
@@ -1549,43 +1461,43 @@ func (z *EventsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Refusals")
+			err = msgp.WrapError(err, "Rejections")
 			return
 		}
-		if cap(z.Refusals) >= int(zb0002) {
-			z.Refusals = (z.Refusals)[:zb0002]
+		if cap(z.Rejections) >= int(zb0002) {
+			z.Rejections = (z.Rejections)[:zb0002]
 		} else {
-			z.Refusals = make([]*Refusal, zb0002)
+			z.Rejections = make([]*Rejection, zb0002)
 		}
-		for za0001 := range z.Refusals {
+		for za0001 := range z.Rejections {
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
 					return
 				}
-				z.Refusals[za0001] = nil
+				z.Rejections[za0001] = nil
 			} else {
-				if z.Refusals[za0001] == nil {
-					z.Refusals[za0001] = new(Refusal)
+				if z.Rejections[za0001] == nil {
+					z.Rejections[za0001] = new(Rejection)
 				}
 				var zb0003 uint32
 				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Refusals", za0001)
+					err = msgp.WrapError(err, "Rejections", za0001)
 					return
 				}
 				for zb0003 > 0 {
-					z.Refusals[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Rejections[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Refusals", za0001, "Key")
+						err = msgp.WrapError(err, "Rejections", za0001, "Key")
 						return
 					}
 					if zb0003--; zb0003 == 0 {
 						break
 					}
-					z.Refusals[za0001].Wait, bts, err = msgp.ReadDurationBytes(bts)
+					z.Rejections[za0001].Wait, bts, err = msgp.ReadDurationBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Refusals", za0001, "Wait")
+						err = msgp.WrapError(err, "Rejections", za0001, "Wait")
 						return
 					}
 					if zb0003--; zb0003 == 0 {
@@ -1619,8 +1531,8 @@ func (z *EventsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EventsReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Refusals {
-		if z.Refusals[za0001] == nil {
+	for za0001 := range z.Rejections {
+		if z.Rejections[za0001] == nil {
 			s += msgp.NilSize
 		} else {
 			s += 1 + msgp.Uint64Size + msgp.DurationSize
@@ -2290,7 +2202,7 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Charges) >= int(zb0005) {
 			z.Charges = (z.Charges)[:zb0005]
 		} else {
-			z.Charges = make([]Demand, zb0005)
+			z.Charges = make([]QuotaRequest, zb0005)
 		}
 		for za0001 := range z.Charges {
 			bts, err = z.Charges[za0001].UnmarshalMsg(bts)
@@ -3659,11 +3571,11 @@ func (z *OrderLimits) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
 	o = append(o, 0x99)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Demands)))
-	for za0001 := range z.Demands {
-		o, err = z.Demands[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.QuotaRequests)))
+	for za0001 := range z.QuotaRequests {
+		o, err = z.QuotaRequests[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Demands", za0001)
+			err = msgp.WrapError(err, "QuotaRequests", za0001)
 			return
 		}
 	}
@@ -3705,18 +3617,18 @@ func (z *OrderLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Demands")
+			err = msgp.WrapError(err, "QuotaRequests")
 			return
 		}
-		if cap(z.Demands) >= int(zb0002) {
-			z.Demands = (z.Demands)[:zb0002]
+		if cap(z.QuotaRequests) >= int(zb0002) {
+			z.QuotaRequests = (z.QuotaRequests)[:zb0002]
 		} else {
-			z.Demands = make([]Demand, zb0002)
+			z.QuotaRequests = make([]QuotaRequest, zb0002)
 		}
-		for za0001 := range z.Demands {
-			bts, err = z.Demands[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.QuotaRequests {
+			bts, err = z.QuotaRequests[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Demands", za0001)
+				err = msgp.WrapError(err, "QuotaRequests", za0001)
 				return
 			}
 		}
@@ -3776,7 +3688,7 @@ func (z *OrderLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.ReplacementAttempts) >= int(zb0006) {
 			z.ReplacementAttempts = (z.ReplacementAttempts)[:zb0006]
 		} else {
-			z.ReplacementAttempts = make([]Demand, zb0006)
+			z.ReplacementAttempts = make([]QuotaRequest, zb0006)
 		}
 		for za0002 := range z.ReplacementAttempts {
 			bts, err = z.ReplacementAttempts[za0002].UnmarshalMsg(bts)
@@ -3827,8 +3739,8 @@ func (z *OrderLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OrderLimits) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Demands {
-		s += z.Demands[za0001].Msgsize()
+	for za0001 := range z.QuotaRequests {
+		s += z.QuotaRequests[za0001].Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0002 := range z.ReplacementAttempts {
@@ -4641,7 +4553,95 @@ func (z *Predecessor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *QuotaRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Key)
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendDuration(o, z.Period)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendUint8(o, uint8(z.WaivedBy))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QuotaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Period, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Period")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Action")
+				return
+			}
+			z.Action = Action(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaivedBy")
+				return
+			}
+			z.WaivedBy = Exemption(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *QuotaRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Rejection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4651,7 +4651,7 @@ func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Rejection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -4688,7 +4688,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Refusal) Msgsize() (s int) {
+func (z Rejection) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.DurationSize
 	return
 }

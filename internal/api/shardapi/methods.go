@@ -27,9 +27,9 @@ type CreateOrderRequest struct {
 	Replaced *OrderID
 	// Limits is nil for an order without rate limits. The leader derives Charges from it, and proposes only those.
 	Limits  *OrderLimits
-	Charges []Demand
-	// LacksEarlierMark is set by a leader that has found no replacement of Replaced in the data of earlier format versions.
-	LacksEarlierMark bool
+	Charges []QuotaRequest
+	// IsMissingEarlierMark is set by a leader that has found no replacement of Replaced in the data of earlier format versions.
+	IsMissingEarlierMark bool
 	// Predecessor is the certificate that Order.Replaces names, if this shard has issued it. The leader derives Replaced from it.
 	// Unless its issuance record passes Order.CheckReplaced and Order.CanClaimAtCreation, the reply is empty.
 	Predecessor *Predecessor
@@ -113,7 +113,7 @@ type FinalizeRequest struct {
 	// accepts the request, and only before then, so that no entry is accepted once a deactivation is visible.
 	LeaseEnd *LeaderTime
 	// Charges holds the demands on this shard's counters, which only the request that adds the entry applies.
-	Charges []Demand
+	Charges []QuotaRequest
 	// CAIndex selects the CA that the entry names as its issuer.
 	CAIndex int
 }

@@ -203,9 +203,9 @@ func parseShardTime(seconds int64) time.Time {
 	return time.Unix(seconds, 0)
 }
 
-// DescribeRefusal returns the answer to a finalize request for an order that is neither processing nor valid. The stored
+// DescribeRejection returns the answer to a finalize request for an order that is neither processing nor valid. The stored
 // cause may be a server error, but repeating the request cannot help, so the answer never is one.
-func (s *OrderState) DescribeRefusal() *acme.Problem {
+func (s *OrderState) DescribeRejection() *acme.Problem {
 	switch cause := s.Finalization.Problem; {
 	case cause == nil:
 		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", s.CurrentStatus())

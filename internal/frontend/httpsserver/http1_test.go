@@ -104,7 +104,7 @@ func TestClientThatNegotiatesHTTP10IsServed(t *testing.T) {
 }
 
 // A proxy could find the end of each of these requests elsewhere, so nothing after it may count as a request.
-func TestAmbiguousFramingIsRefused(t *testing.T) {
+func TestAmbiguousFramingIsRejected(t *testing.T) {
 	server := startServer(t, 100, echoRequest)
 	for _, text := range []string{
 		postPrefix + "Content-Length: 9\r\nContent-Length: 0\r\n\r\n",
@@ -139,7 +139,7 @@ func TestAmbiguousFramingIsRefused(t *testing.T) {
 	}
 }
 
-func TestBareLineFeedsAreAnsweredWithoutATimeout(t *testing.T) {
+func TestBareLineFeedsAreServedWithoutATimeout(t *testing.T) {
 	client := startServer(t, 10, echoRequest).dialHTTP1(t)
 	client.exchangeText(t, "GET / HTTP/1.1\nHost: a\n\n", http.StatusBadRequest, "")
 }

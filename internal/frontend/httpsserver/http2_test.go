@@ -246,7 +246,7 @@ func TestBlockedStreamsShareOneMemoryLimit(t *testing.T) {
 		_ = writeRequest(excessive.Framer, id, true) // The server may have closed the connection already.
 	}
 	excessive.waitForClose()
-	if !server.listener.HoldsMemory() {
+	if !server.listener.ReservesMemory() {
 		t.Error("the remaining blocked stream is not counted")
 	}
 	closed := server.dialHTTP2From(t, "127.0.0.3", setWindow(0))
@@ -256,7 +256,7 @@ func TestBlockedStreamsShareOneMemoryLimit(t *testing.T) {
 	modest.check(modest.WriteWindowUpdate(1, initialWindow))
 	readFrame[*http2.DataFrame](modest)
 	testutil.WaitUntil(t, clientTimeout, func() error {
-		if server.listener.HoldsMemory() {
+		if server.listener.ReservesMemory() {
 			return errors.New("bytes remain counted without a blocked stream")
 		}
 		return nil

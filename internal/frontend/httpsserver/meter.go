@@ -35,9 +35,9 @@ var errOverShare = errors.New("the client's address exceeds its share of the CPU
 // that no admitted request accounts for, and pauses the input of an address that exceeds its share.
 type meter struct {
 	*connectionlimit.Connection
-	server    *Server
-	gateState *admission.Connection
-	debt      atomic.Int64 // a time.Duration of CPU time
+	server         *Server
+	admissionState *admission.Connection
+	debt           atomic.Int64 // a time.Duration of CPU time
 
 	isEstablished bool          // the handshake is complete; set before a second goroutine starts
 	waitTime      time.Duration // for payments, since the last request; only the reading goroutine uses it
@@ -108,7 +108,7 @@ func (m *meter) payDebt() error {
 		return nil
 	}
 	startTime := time.Now()
-	isPaid := m.waitTime < maxPaymentWait && m.server.config.Gate.Wait(&admission.Work{Client: m.Client, Kind: admission.Input, Cost: debt})
+	isPaid := m.waitTime < maxPaymentWait && m.server.config.Controller.Wait(&admission.Work{Client: m.Client, Kind: admission.Input, Cost: debt})
 	if m.waitTime += time.Since(startTime); !isPaid {
 		return errOverShare
 	}

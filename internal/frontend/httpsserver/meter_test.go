@@ -20,11 +20,11 @@ import (
 
 // startSaturatedServer returns a server and a function that uses up its gate's budget for the rest of the test.
 func startSaturatedServer(t *testing.T, handler Handler) (server *testServer, saturate func()) {
-	gate := admission.NewGate(1)
+	gate := admission.NewController(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	go gate.Run(ctx, func() {})
-	server = startConfiguredServer(t, Config{Handler: handler, Gate: gate, MaxConnectionCount: 10, MaxBufferedBytes: 1 << 30})
+	server = startConfiguredServer(t, Config{Handler: handler, Controller: gate, MaxConnectionCount: 10, MaxBufferedBytes: 1 << 30})
 	return server, func() { gate.Wait(&admission.Work{Cost: 24 * time.Hour}) }
 }
 
@@ -103,7 +103,7 @@ func TestBurstOfAdmittedRequestsDoesNotPauseABusyConnection(t *testing.T) {
 	saturate()
 	// The address has no unpaid input left, as when many networks share that allowance.
 	unpaid := admission.Work{Client: admission.IdentifyAddress(netip.MustParseAddr("127.0.0.1")), Kind: admission.Input, Cost: 50 * time.Millisecond}
-	server.config.Gate.Wait(&unpaid)
+	server.config.Controller.Wait(&unpaid)
 	sendBurst()
 }
 
@@ -148,7 +148,7 @@ func TestHTTP2ClientThatExpectsContinueGetsIt(t *testing.T) {
 	expectStatus("413", writeRequest(client.Framer, 3, false, "expect", "100-continue", "content-length", "999999"))
 }
 
-func TestHTTP2RequestWithTwoLengthsIsRefused(t *testing.T) {
+func TestHTTP2RequestWithTwoLengthsIsRejected(t *testing.T) {
 	client := startServer(t, 10, echoRequest).dialHTTP2(t)
 	client.check(writeRequest(client.Framer, 1, true, "content-length", "9", "content-length", "0"))
 	if code := readFrame[*http2.RSTStreamFrame](client).ErrCode; code != http2.ErrCodeProtocol {

@@ -37,9 +37,9 @@ const (
 // Config configures a Server.
 type Config struct {
 	Handler Handler
-	// Gate admits handshakes, and input that no admitted request pays for.
-	Gate *admission.Gate
-	TLS  *tls.Config
+	// Controller admits handshakes, and input that no admitted request pays for.
+	Controller *admission.Controller
+	TLS        *tls.Config
 	// MaxConnectionCount must leave file descriptors for the rest of the process.
 	MaxConnectionCount int
 	// MaxBufferedBytes bounds the incomplete requests and unsent responses of all connections.
@@ -70,9 +70,9 @@ func New(listener net.Listener, config Config) *Server {
 	config.TLS.DynamicRecordSizingDisabled = true
 	s := &Server{config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount)}
 	// At the listener's limit the kernel drops connection attempts, which a client takes longer to notice than a reset.
-	config.Gate.LimitWaitingHandshakes(config.MaxConnectionCount/2 + 1)
+	config.Controller.LimitWaitingHandshakes(config.MaxConnectionCount/2 + 1)
 	s.listener.SetMemorySize(config.MaxBufferedBytes)
-	s.listener.DropRefusedNetworks(listener)
+	s.listener.DropRejectedNetworks(listener)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -102,10 +102,10 @@ type pendingHandshake struct {
 func (s *Server) submitHandshake(accepted *connectionlimit.Connection) {
 	accepted.BeginRequest() // A connection that waits for the server is not idle.
 	pending := &pendingHandshake{s, accepted, admission.Work{Client: accepted.Client, Kind: admission.Handshake, Cost: handshakeCost, Connection: new(admission.Connection)}}
-	switch s.config.Gate.Submit(&pending.work, pending, time.Now()) {
+	switch s.config.Controller.Submit(&pending.work, pending, time.Now()) {
 	case admission.Admitted:
 		pending.Resume(true)
-	case admission.Refused:
+	case admission.Rejected:
 		pending.resetConnection()
 	case admission.Queued:
 	}
@@ -131,9 +131,9 @@ func (p *pendingHandshake) resetConnection() {
 }
 
 // routeConnection completes the handshake and passes the connection to the server of its protocol.
-func (s *Server) routeConnection(accepted *connectionlimit.Connection, gateState *admission.Connection) {
+func (s *Server) routeConnection(accepted *connectionlimit.Connection, admissionState *admission.Connection) {
 	source := s.newMeter(accepted)
-	source.gateState = gateState
+	source.admissionState = admissionState
 	accepted.EndRequest()
 	if accepted.IsClosedByPeer() {
 		accepted.Close()
@@ -175,7 +175,7 @@ func (s *Server) handleRequest(source *meter, request *Request, response *Respon
 	source.BeginRequest()
 	defer source.limitSavings()
 	defer source.EndRequest()
-	request.Connection = source.gateState
+	request.Connection = source.admissionState
 	*response = Response{Links: response.linkArray[:0]}
 	if workerpool.LogPanic(s.config.Logger, func() { s.config.Handler(request, response) }) {
 		*response = Response{Status: http.StatusInternalServerError}

@@ -46,10 +46,10 @@ func startConfiguredServer(t testing.TB, config Config) *testServer {
 	listener := testutil.Must(socketloop.NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")), socketloop.ListenerOptions{})) // as in a frontend
 	config.TLS, config.Logger = certificateSource.TLS, slog.New(slog.DiscardHandler)
 	var serving sync.WaitGroup
-	if config.Gate == nil {
-		config.Gate = admission.NewGate(32)
+	if config.Controller == nil {
+		config.Controller = admission.NewController(32)
 		ctx := t.Context()
-		serving.Go(func() { config.Gate.Run(ctx, func() {}) })
+		serving.Go(func() { config.Controller.Run(ctx, func() {}) })
 	}
 	server := New(listener, config)
 	serving.Go(func() {
@@ -157,10 +157,10 @@ func TestConnectionThatWasToldToRetryIsEvictedLast(t *testing.T) {
 func TestConnectionWithoutATimelyHandshakeIsReset(t *testing.T) {
 	t.Parallel()
 	const capacity = 4 // of which 3 may wait
-	gate := admission.NewGate(1)
+	gate := admission.NewController(1)
 	gate.Submit(&admission.Work{Cost: time.Hour}, nil, time.Now()) // It uses up the budget.
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := New(listener, Config{Gate: gate, TLS: new(tls.Config), MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	server := New(listener, Config{Controller: gate, TLS: new(tls.Config), MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	go func() { _ = server.Serve() }()
 	t.Cleanup(func() { _ = server.Shutdown(context.Background()) })
 	results := make(chan error, capacity)

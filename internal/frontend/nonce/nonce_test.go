@@ -37,7 +37,7 @@ func TestConcurrentRedemptionsAcceptEachNonceOnce(t *testing.T) {
 	}
 }
 
-func TestAlteredNonceAndNonceFromBeforeRestartAreRefused(t *testing.T) {
+func TestAlteredNonceAndNonceFromBeforeRestartAreRejected(t *testing.T) {
 	issuer, restarted := newIssuer(t), newIssuer(t)
 	original := issuer.Issue()
 	restarted.Issue()

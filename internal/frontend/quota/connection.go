@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
-	// maxBatchDemandCount keeps a command below 200 KiB.
-	maxBatchDemandCount = 4096
-	maxQueuedEventCount = 1 << 16
+	// maxBatchRequestCount keeps a command below 200 KiB.
+	maxBatchRequestCount = 4096
+	maxQueuedEventCount  = 1 << 16
 	// A call of a busy frontend first waits for its frame. batchInterval is short against that wait, so that most events
 	// leave with the next frame. maxCallCount covers two frames, and bounds the commands for a slow shard.
 	batchInterval, maxCallCount = 2 * time.Millisecond, 8
@@ -43,7 +43,7 @@ type queuedEvent struct {
 	// deadline is the time after which the event is not sent any more.
 	deadline time.Time
 	// done must not block.
-	done func(*shardapi.Refusal, error)
+	done func(*shardapi.Rejection, error)
 }
 
 func (q *queue) sendEvent(added queuedEvent) {
@@ -78,8 +78,8 @@ func (q *queue) takeBatch() (batch []queuedEvent) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	eventCount := 0
-	for demandCount := 0; eventCount < len(q.waiting) && demandCount < maxBatchDemandCount; eventCount++ {
-		demandCount += len(q.waiting[eventCount].event.Demands)
+	for quotaRequestCount := 0; eventCount < len(q.waiting) && quotaRequestCount < maxBatchRequestCount; eventCount++ {
+		quotaRequestCount += len(q.waiting[eventCount].event.QuotaRequests)
 	}
 	batch = q.waiting[:eventCount:eventCount]
 	if q.waiting = q.waiting[eventCount:]; len(q.waiting) == 0 {
@@ -123,14 +123,14 @@ func (q *queue) finishCall() {
 }
 
 func reportResults(sent []queuedEvent, reply *shardapi.EventsReply, err error) {
-	if err == nil && len(reply.Refusals) != len(sent) {
-		err = fmt.Errorf("the shard has returned %d results for %d events", len(reply.Refusals), len(sent))
+	if err == nil && len(reply.Rejections) != len(sent) {
+		err = fmt.Errorf("the shard has returned %d results for %d events", len(reply.Rejections), len(sent))
 	}
 	for i, queued := range sent {
 		if err != nil {
 			queued.done(nil, err)
 		} else {
-			queued.done(reply.Refusals[i], nil)
+			queued.done(reply.Rejections[i], nil)
 		}
 	}
 }

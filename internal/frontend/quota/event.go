@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
@@ -27,15 +27,15 @@ var ErrShardDown = fmt.Errorf("%w: the shard of a rate limit's counter is down",
 
 var errTimeout = fmt.Errorf("%w: the shard of a rate limit's counter has not responded in time", rpc.ErrUnavailable)
 
-// Refusal names a limit that rejects an event.
-type Refusal struct {
+// Rejection names a limit that rejects an event.
+type Rejection struct {
 	Kind Kind
 	// Problem is nil if validations in progress hold the rest of the allowance.
 	Problem *acme.Problem
 }
 
 // Event is one registration, order, validation or certificate, with its demands on the counters of all shards. The demands on
-// its own shard go into its own command (ListOwnDemands), and those on the others precede that (ApplyRemote). An event that
+// its own shard go into its own command (ListOwnQuotaRequests), and those on the others precede that (ApplyRemote). An event that
 // then does not occur is refunded, so a crash can leave an event counted that did not occur, but never the reverse.
 // An Event is not safe for concurrent use.
 type Event struct {
@@ -47,7 +47,7 @@ type Event struct {
 }
 
 type demand struct {
-	shardapi.Demand
+	shardapi.QuotaRequest
 	kind    Kind
 	subject string
 	shard   uint16
@@ -61,17 +61,17 @@ func (l *Limiter) newEvent(id uint64, ownShard uint16) *Event {
 	return &Event{settings: l.settings.Load(), id: id, job: shardapi.NewJobID(), ownShard: ownShard}
 }
 
-func (e *Event) newDemand(kind Kind, subject string, action shardapi.Action, waivedBy shardapi.Exemption) demand {
+func (e *Event) newQuotaRequest(kind Kind, subject string, action shardapi.Action, waivedBy shardapi.Exemption) demand {
 	count, period := e.settings.Limits.getLimit(kind).getRate(subject)
 	return demand{
-		Demand: shardapi.Demand{Key: computeKey(string(kind), subject), Count: count, Period: period, Action: action, WaivedBy: waivedBy},
-		kind:   kind, subject: subject, shard: e.ownShard,
+		QuotaRequest: shardapi.QuotaRequest{Key: computeKey(string(kind), subject), Count: count, Period: period, Action: action, WaivedBy: waivedBy},
+		kind:         kind, subject: subject, shard: e.ownShard,
 	}
 }
 
-// placeDemand adds added on the shard that placement selects among the first shardCount. While that is down, another shard
+// placeQuotaRequest adds added on the shard that placement selects among the first shardCount. While that is down, another shard
 // counts against a second allowance of the same size, as the subject's own shard does if isSeparate is set.
-func (e *Event) placeDemand(added demand, placement shardapi.Placement, shardCount int, isSeparate bool) {
+func (e *Event) placeQuotaRequest(added demand, placement shardapi.Placement, shardCount int, isSeparate bool) {
 	shard, working := e.settings.SelectShard(placement, shardCount)
 	added.shard, added.wasDown = shard, e.settings.Shards[shard].IsDown()
 	if isSeparate && working == nil {
@@ -85,12 +85,12 @@ func (e *Event) placeDemand(added demand, placement shardapi.Placement, shardCou
 	e.demands = append(e.demands, added)
 }
 
-// ListOwnDemands returns the demands for the event's own command.
-func (e *Event) ListOwnDemands() []shardapi.Demand {
-	demands := make([]shardapi.Demand, 0, len(e.demands))
+// ListOwnQuotaRequests returns the demands for the event's own command.
+func (e *Event) ListOwnQuotaRequests() []shardapi.QuotaRequest {
+	demands := make([]shardapi.QuotaRequest, 0, len(e.demands))
 	for i := range e.demands {
 		if e.demands[i].shard == e.ownShard {
-			demands = append(demands, e.demands[i].Demand)
+			demands = append(demands, e.demands[i].QuotaRequest)
 		}
 	}
 	return demands
@@ -109,7 +109,7 @@ func (e *Event) FindMinExemption() (exemption shardapi.Exemption) {
 // ApplyRemote applies the demands on other shards that exemption does not waive. Unless both results are nil, the caller
 // must call Refund. If several shards are involved they are checked first, so that an event which one of them rejects does
 // not briefly take the allowance of another.
-func (e *Event) ApplyRemote(exemption shardapi.Exemption, timeout time.Duration) (*Refusal, error) {
+func (e *Event) ApplyRemote(exemption shardapi.Exemption, timeout time.Duration) (*Rejection, error) {
 	var remote, writes []*demand
 	for i := range e.demands {
 		if candidate := &e.demands[i]; candidate.shard != e.ownShard && (exemption == shardapi.ExemptionNone || exemption < candidate.WaivedBy) {
@@ -127,26 +127,26 @@ func (e *Event) ApplyRemote(exemption shardapi.Exemption, timeout time.Duration)
 		writes = slices.DeleteFunc(remote, func(d *demand) bool { return d.shard != writes[0].shard })
 	}
 	deadline := time.Now().Add(timeout)
-	if refusal, err := e.exchangeDemands(checks, false, deadline); refusal != nil || err != nil {
+	if refusal, err := e.callWithQuotaRequests(checks, false, deadline); refusal != nil || err != nil {
 		return refusal, err
 	}
 	for _, written := range writes {
 		written.isSent = written.Action != shardapi.ActionCheck
 	}
-	return e.exchangeDemands(writes, true, deadline)
+	return e.callWithQuotaRequests(writes, true, deadline)
 }
 
 func hasSeveralShards(demands []*demand) bool {
 	return slices.ContainsFunc(demands, func(d *demand) bool { return d.shard != demands[0].shard })
 }
 
-// sendDemands sends one event to each shard of demands, and returns their number.
-func (e *Event) sendDemands(demands []*demand, isWrite bool, deadline time.Time, done func(*shardapi.Refusal, error)) (shardCount int) {
+// sendQuotaRequests sends one event to each shard of demands, and returns their number.
+func (e *Event) sendQuotaRequests(demands []*demand, isWrite bool, deadline time.Time, done func(*shardapi.Rejection, error)) (shardCount int) {
 	slices.SortStableFunc(demands, func(a, b *demand) int { return cmp.Compare(a.shard, b.shard) })
 	for ; len(demands) > 0; shardCount++ {
 		shard, event := demands[0].shard, shardapi.Event{ID: e.id, Job: e.job}
 		for ; len(demands) > 0 && demands[0].shard == shard; demands = demands[1:] {
-			event.Demands = append(event.Demands, demands[0].Demand)
+			event.QuotaRequests = append(event.QuotaRequests, demands[0].QuotaRequest)
 		}
 		target := &e.settings.connections[shard].checks
 		if isWrite {
@@ -157,17 +157,17 @@ func (e *Event) sendDemands(demands []*demand, isWrite bool, deadline time.Time,
 	return shardCount
 }
 
-// exchangeDemands sends demands and waits for all results. A refusal takes precedence over an error.
-func (e *Event) exchangeDemands(demands []*demand, isWrite bool, deadline time.Time) (*Refusal, error) {
+// callWithQuotaRequests sends demands and waits for all results. A refusal takes precedence over an error.
+func (e *Event) callWithQuotaRequests(demands []*demand, isWrite bool, deadline time.Time) (*Rejection, error) {
 	if len(demands) == 0 {
 		return nil, nil
 	}
 	type result struct {
-		refusal *shardapi.Refusal
+		refusal *shardapi.Rejection
 		err     error
 	}
 	results := make(chan result, len(demands))
-	pendingCount := e.sendDemands(demands, isWrite, deadline, func(refusal *shardapi.Refusal, err error) { results <- result{refusal, err} })
+	pendingCount := e.sendQuotaRequests(demands, isWrite, deadline, func(refusal *shardapi.Rejection, err error) { results <- result{refusal, err} })
 	var merged result
 	timer := time.NewTimer(min(outageCheckInterval, time.Until(deadline)))
 	defer timer.Stop()
@@ -189,7 +189,7 @@ func (e *Event) exchangeDemands(demands []*demand, isWrite bool, deadline time.T
 	}
 	switch {
 	case merged.refusal != nil:
-		return e.DescribeRefusal(merged.refusal), nil
+		return e.DescribeRejection(merged.refusal), nil
 	case errors.Is(merged.err, rpc.ErrUnavailable) && e.hasLostShard(demands):
 		return nil, ErrShardDown
 	}
@@ -206,25 +206,25 @@ func (e *Event) Refund() {
 	for i := range e.demands {
 		if sent := &e.demands[i]; sent.isSent {
 			sent.isSent = false
-			refunds = append(refunds, &demand{Demand: shardapi.Demand{Key: sent.Key, Action: shardapi.ActionRefund}, shard: sent.shard})
+			refunds = append(refunds, &demand{QuotaRequest: shardapi.QuotaRequest{Key: sent.Key, Action: shardapi.ActionRefund}, shard: sent.shard})
 		}
 	}
-	e.sendDemands(refunds, true, time.Now().Add(refundTimeout), func(*shardapi.Refusal, error) {}) // A lost refund expires like any event.
+	e.sendQuotaRequests(refunds, true, time.Now().Add(refundTimeout), func(*shardapi.Rejection, error) {}) // A lost refund expires like any event.
 }
 
-// DescribeRefusal returns the meaning of a shard's refusal of one of the event's demands.
-func (e *Event) DescribeRefusal(refusal *shardapi.Refusal) *Refusal {
+// DescribeRejection returns the meaning of a shard's refusal of one of the event's demands.
+func (e *Event) DescribeRejection(refusal *shardapi.Rejection) *Rejection {
 	var refused demand
 	if index := slices.IndexFunc(e.demands, func(d demand) bool { return d.Key == refusal.Key }); index >= 0 {
 		refused = e.demands[index]
 	}
 	if refusal.Wait == 0 {
-		return &Refusal{Kind: refused.kind}
+		return &Rejection{Kind: refused.kind}
 	}
 	seconds := int(math.Ceil(refusal.Wait.Seconds()))
 	retryTime := time.Now().Add(time.Duration(seconds) * time.Second).UTC().Format(time.RFC3339)
 	problem := acme.NewProblem(acme.RateLimited, "limit %s of %d per %.0f hours is reached for %.300q; retry after %s",
 		refused.kind, refused.Count, refused.Period.Hours(), refused.subject, retryTime)
 	problem.RetryAfterSeconds = seconds
-	return &Refusal{Kind: refused.kind, Problem: problem}
+	return &Rejection{Kind: refused.kind, Problem: problem}
 }

@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -18,9 +18,9 @@ const roundTripTime = 10 * time.Millisecond
 
 // fakeShard grants every event after roundTripTime, unless it is silent.
 type fakeShard struct {
-	isSilent, isDown      atomic.Bool
-	callCount, eventCount atomic.Int64
-	lastKey               atomic.Uint64
+	isUnresponsive, isDown atomic.Bool
+	callCount, eventCount  atomic.Int64
+	lastKey                atomic.Uint64
 }
 
 func (s *fakeShard) IsDown() bool               { return s.isDown.Load() }
@@ -30,12 +30,14 @@ func (s *fakeShard) Send(_ uint16, encoded []byte, timeout time.Duration, done f
 	events := testutil.Must(rpc.Decode[shardapi.EventsRequest](encoded)).Events
 	s.callCount.Add(1)
 	s.eventCount.Add(int64(len(events)))
-	s.lastKey.Store(events[0].Demands[0].Key)
-	if s.isSilent.Load() {
+	s.lastKey.Store(events[0].QuotaRequests[0].Key)
+	if s.isUnresponsive.Load() {
 		time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnavailable) })
 		return
 	}
-	time.AfterFunc(roundTripTime, func() { done(rpc.Encode(&shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(events))}), nil) })
+	time.AfterFunc(roundTripTime, func() {
+		done(rpc.Encode(&shardapi.EventsReply{Rejections: make([]*shardapi.Rejection, len(events))}), nil)
+	})
 }
 
 // newTestLimiter returns a function that charges one address, whose counter is on the first of the returned shards.
@@ -75,7 +77,7 @@ func TestBusySubjectCostsOneCallPerBatchInterval(t *testing.T) {
 func TestWaitingEventMovesOnceItsShardCountsAsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		charge, own, other := newTestLimiter()
-		own.isSilent.Store(true)
+		own.isUnresponsive.Store(true)
 		time.AfterFunc(2*time.Second, func() { own.isDown.Store(true) })
 		startTime := time.Now()
 		if err := charge(5 * time.Second); !errors.Is(err, ErrShardDown) || time.Since(startTime) > 2*time.Second+outageCheckInterval {
@@ -101,12 +103,12 @@ func occupyQueue(charge func(time.Duration) error, timeout time.Duration) (wait 
 func TestEventIsNotSentAfterItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		charge, own, _ := newTestLimiter()
-		own.isSilent.Store(true)
+		own.isUnresponsive.Store(true)
 		occupyQueue(charge, 5*time.Second)
 		if err := charge(time.Second); !errors.Is(err, rpc.ErrUnavailable) {
 			t.Errorf("the error is %v, expected a timeout", err)
 		}
-		own.isSilent.Store(false)
+		own.isUnresponsive.Store(false)
 		synctest.Sleep(time.Minute)
 		if err := charge(time.Second); err != nil || own.eventCount.Load() != maxCallCount+1 {
 			t.Errorf("%d events were sent, expected the first %d and the last, whose error is %v", own.eventCount.Load(), maxCallCount, err)
@@ -117,7 +119,7 @@ func TestEventIsNotSentAfterItsTimeout(t *testing.T) {
 func TestEventBehindASlowCallEndsAtItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		charge, own, _ := newTestLimiter()
-		own.isSilent.Store(true)
+		own.isUnresponsive.Store(true)
 		waitForSlowCalls := occupyQueue(charge, time.Minute)
 		for _, timeout := range []time.Duration{-time.Second, outageCheckInterval / 2, outageCheckInterval * 3 / 2} {
 			startTime := time.Now()

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // Shard is a frontend's route to one shard.

@@ -32,13 +32,13 @@ const (
 const failureCountTimeout = time.Second
 
 func (e *Event) addBySubject(added demand, isSeparate bool) {
-	e.placeDemand(added, shardapi.Placement(added.Key), e.settings.AccountShardCount, isSeparate)
+	e.placeQuotaRequest(added, shardapi.Placement(added.Key), e.settings.AccountShardCount, isSeparate)
 }
 
 // NewRegistration returns the event of a new account from address, whose key has thumbprint and the claim previous.
 func (l *Limiter) NewRegistration(address netip.Addr, thumbprint shardapi.Thumbprint, previous shardapi.KeyClaim) *Event {
 	e := l.newEvent(computeKey(string(thumbprint[:]), string(previous.Account[:]), strconv.FormatUint(previous.Version, 10)), NoShard)
-	e.addBySubject(e.newDemand(AccountsPerAddress, FormatAddress(address), shardapi.ActionCharge, shardapi.ExemptionNone), false)
+	e.addBySubject(e.newQuotaRequest(AccountsPerAddress, FormatAddress(address), shardapi.ActionCharge, shardapi.ExemptionNone), false)
 	return e
 }
 
@@ -48,16 +48,16 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewa
 	e, nameSet := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), FormatNameSet(order.Identifiers)
 	e.demands = make([]demand, 0, len(order.Identifiers)+3)
 	for _, identifier := range order.Identifiers {
-		failures := e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionCheck, shardapi.ExemptionRevocation)
+		failures := e.newQuotaRequest(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionCheck, shardapi.ExemptionRevocation)
 		e.addFailures(failures, shardapi.PlaceByName(order.Identifiers[0]))
 	}
-	e.addNameSet(order, e.newDemand(CertificatesPerNameSet, nameSet, shardapi.ActionCheck, shardapi.ExemptionRevocation))
-	perAccount := e.newDemand(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal)
+	e.addNameSet(order, e.newQuotaRequest(CertificatesPerNameSet, nameSet, shardapi.ActionCheck, shardapi.ExemptionRevocation))
+	perAccount := e.newQuotaRequest(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal)
 	e.addBySubject(perAccount, mayBeRenewal)
 	e.addDomains(order, shardapi.ActionCheck, mayBeRenewal)
 
 	limits := &shardapi.OrderLimits{
-		Demands: e.ListOwnDemands(), MinExemption: e.FindMinExemption(),
+		QuotaRequests: e.ListOwnQuotaRequests(), MinExemption: e.FindMinExemption(),
 		RenewalAttempts: newAttempts(computeKey("renewal", accountURL, nameSet), renewalAttemptCount, attemptPeriod),
 		// All shards together allow as many of these as the account's limit.
 		TransferAttempts: newAttempts(computeKey("transfer", accountURL), max(perAccount.Count/int64(e.settings.OrderShardCount), 1), perAccount.Period),
@@ -70,12 +70,12 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewa
 func (l *Limiter) NewReplacement(order shardapi.OrderID, caIndex int, serial mtc.Serial, certificateShard uint16) *Event {
 	e := l.newEvent(order.GetEventID(), order.Shard())
 	attempts := newAttempts(computeKey("replacement", strconv.Itoa(caIndex), strconv.FormatUint(uint64(serial), 10)), replacementAttemptCount, attemptPeriod)
-	e.demands = []demand{{Demand: attempts, shard: certificateShard}}
+	e.demands = []demand{{QuotaRequest: attempts, shard: certificateShard}}
 	return e
 }
 
-func newAttempts(key uint64, count int64, period time.Duration) shardapi.Demand {
-	return shardapi.Demand{Key: key, Count: count, Period: period, Action: shardapi.ActionCharge}
+func newAttempts(key uint64, count int64, period time.Duration) shardapi.QuotaRequest {
+	return shardapi.QuotaRequest{Key: key, Count: count, Period: period, Action: shardapi.ActionCharge}
 }
 
 // NewCertificate returns the event of the finalization of order, which has exemption. mayBeRenewal is as in NewOrder.
@@ -84,11 +84,11 @@ func (l *Limiter) NewCertificate(order *shardapi.Order, accountURL string, exemp
 	if exemption >= shardapi.ExemptionRevocation {
 		action = shardapi.ActionCount
 	}
-	e.addNameSet(order, e.newDemand(CertificatesPerNameSet, FormatNameSet(order.Identifiers), action, shardapi.ExemptionNone))
+	e.addNameSet(order, e.newQuotaRequest(CertificatesPerNameSet, FormatNameSet(order.Identifiers), action, shardapi.ExemptionNone))
 	if exemption == shardapi.ExemptionNone {
 		e.addDomains(order, shardapi.ActionCharge, mayBeRenewal)
 		if order.Exemption == shardapi.ExemptionRevocation { // Its creation was not charged, and its subscriber can revoke at will.
-			e.addBySubject(e.newDemand(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal), mayBeRenewal)
+			e.addBySubject(e.newQuotaRequest(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal), mayBeRenewal)
 		}
 	}
 	return e
@@ -97,7 +97,7 @@ func (l *Limiter) NewCertificate(order *shardapi.Order, accountURL string, exemp
 // addNameSet also adds the demand on the name set's earlier shards, for one period after a shard was added.
 func (e *Event) addNameSet(order *shardapi.Order, added demand) {
 	placement, shards, firstIndex := shardapi.PlaceByName(order.Identifiers[0]), e.settings.Shards, len(e.demands)
-	e.placeDemand(added, placement, e.settings.OrderShardCount, false)
+	e.placeQuotaRequest(added, placement, e.settings.OrderShardCount, false)
 	for count := e.settings.OrderShardCount - 1; count >= e.settings.AccountShardCount && shards[count].GetOrderAge() < added.Period; count-- {
 		added.shard = placement.SelectShard(count)
 		if !shards[added.shard].IsDown() && !slices.ContainsFunc(e.demands[firstIndex:], func(d demand) bool { return d.shard == added.shard && d.Key == added.Key }) {
@@ -108,7 +108,7 @@ func (e *Event) addNameSet(order *shardapi.Order, added demand) {
 
 func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, mayBeRenewal bool) {
 	for _, domain := range ListRegisteredDomains(order.Identifiers) {
-		e.addBySubject(e.newDemand(CertificatesPerDomain, domain, action, shardapi.ExemptionIssuedNames), mayBeRenewal)
+		e.addBySubject(e.newQuotaRequest(CertificatesPerDomain, domain, action, shardapi.ExemptionIssuedNames), mayBeRenewal)
 	}
 }
 
@@ -116,7 +116,7 @@ func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, mayBeR
 // on the shard of identifier, so that concurrent validations cannot pass the limit.
 func (l *Limiter) NewValidation(id shardapi.AuthorizationID, accountURL string, identifier acme.Identifier) *Event {
 	e := l.newEvent(id.GetEventID(), NoShard)
-	hold := e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionHold, shardapi.ExemptionNone)
+	hold := e.newQuotaRequest(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionReserve, shardapi.ExemptionNone)
 	hold.shard, _ = e.settings.SelectShard(shardapi.PlaceByName(identifier), e.settings.OrderShardCount)
 	hold.wasDown = e.settings.Shards[hold.shard].IsDown()
 	e.addFailures(hold, shardapi.PlaceByName(identifier))
@@ -149,7 +149,7 @@ func (e *Event) CountFailure() {
 	e.demands[0].isSent = false
 	results := make(chan struct{}, len(counts))
 	// The calls continue after the timeout, so a shard that is changing its leader still counts the failure.
-	e.sendDemands(counts, true, time.Now().Add(refundTimeout), func(*shardapi.Refusal, error) { results <- struct{}{} })
+	e.sendQuotaRequests(counts, true, time.Now().Add(refundTimeout), func(*shardapi.Rejection, error) { results <- struct{}{} })
 	timeout := time.After(failureCountTimeout)
 	for range counts {
 		select {

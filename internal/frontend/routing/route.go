@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
@@ -189,8 +189,8 @@ func (r *Route) WaitForBacklog(caIndex int, timeout time.Duration) bool {
 	}
 }
 
-// isAnswering makes a cheap call that only a working destination answers.
-func (r *Route) isAnswering(destination rpc.Caller) bool {
+// isResponding makes a cheap call that only a working destination answers.
+func (r *Route) isResponding(destination rpc.Caller) bool {
 	var err error
 	switch {
 	case r.isForReaders():
@@ -215,16 +215,16 @@ func (r *Route) probe(frontends []rpc.Caller) {
 		}()
 	}
 	startTime := time.Now()
-	if r.isAnswering(r.getDirect()) {
+	if r.isResponding(r.getDirect()) {
 		r.failureTime.Store(nil)
 		r.relay.Store(r.currentReaderRelay.Load())
 		return
 	}
 	r.failureTime.CompareAndSwap(nil, &startTime)
 	preferred := cmp.Or(r.currentReaderRelay.Load(), r.relay.Load())
-	if preferred == nil || !r.isAnswering(preferred) {
+	if preferred == nil || !r.isResponding(preferred) {
 		r.relay.CompareAndSwap(preferred, nil)
-		preferred = r.findRelay(frontends, r.isAnswering)
+		preferred = r.findRelay(frontends, r.isResponding)
 	}
 	r.relay.Store(preferred)
 }

@@ -7,11 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const requestTimeout = 5500 * time.Millisecond

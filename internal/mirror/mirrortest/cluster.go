@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/sim/simhttp"
 	"heliotrope.example/mtca/internal/testutil"
@@ -26,7 +26,7 @@ const (
 
 // Cluster is a simulated CA, which consists of a reader and one uploader per mirror, and its mirrors.
 type Cluster struct {
-	*simenv.World
+	*simenv.Environment
 	Log     *Log
 	Mirrors []*Mirror
 
@@ -53,7 +53,7 @@ type Mirror struct {
 // NewCluster starts a CA with log and mirrorCount empty mirrors, and waits until they are ready.
 func NewCluster(t testing.TB, log *Log, mirrorCount int) *Cluster {
 	t.Helper()
-	c := &Cluster{World: simenv.NewWorld(1, nil), Log: log, t: t}
+	c := &Cluster{Environment: simenv.NewEnvironment(1, nil), Log: log, t: t}
 	t.Cleanup(c.Close)
 	for number := 1; number <= mirrorCount; number++ {
 		m := &Mirror{Signer: NewSigner(t, fmt.Sprintf("32473.2.%d", number), log.Signer.Verifier().Scheme()), cluster: c}
@@ -113,7 +113,7 @@ func (m *Mirror) getHandler() http.Handler {
 }
 
 func (c *Cluster) dial(from *simenv.Process, to string, getHandler func() http.Handler) mirrorclient.Transport {
-	return simhttp.Transport{From: from, To: to, GetHandler: getHandler, DrawInterruption: func() bool { return c.DrawChance(c.Network.LossProbability) }}
+	return simhttp.Transport{From: from, To: to, GetHandler: getHandler, SampleInterruption: func() bool { return c.SampleChance(c.Network.LossProbability) }}
 }
 
 // RestartCA replaces the log and starts new uploaders, which have no target.

@@ -12,7 +12,7 @@ const (
 	MaxLagTicks = 5
 	// Each handover doubles the delay before the next, up to this many times, so a replica that fails
 	// whenever it leads is tried ever less often.
-	maxHandoverDoublings = 7
+	maxLeadershipTransferDoublings = 7
 
 	// A follower must reach more than the leader for the probe interval plus reachabilityMargin, which
 	// exceeds the time between the observations of one outage by two replicas.
@@ -26,7 +26,7 @@ const (
 
 // Observation is what a leader knows at one tick.
 type Observation struct {
-	Own Fitness
+	Own Eligibility
 	// IsPreferred means that the leader is the preferred replica, and IsBusy that the latencies are current.
 	IsPreferred, IsBusy bool
 	LastIndex           uint64
@@ -41,7 +41,7 @@ type Observation struct {
 // Follower is the last report of a follower.
 type Follower struct {
 	ID                   uint64
-	Fitness              Fitness
+	Eligibility          Eligibility
 	IsReady, IsPreferred bool
 	// MatchIndex is the last entry that the follower is known to have stored.
 	AppliedIndex, MatchIndex uint64
@@ -50,8 +50,8 @@ type Follower struct {
 // Transfer is a decision to transfer the leadership to Target, unless its ID is 0.
 type Transfer struct {
 	Target Follower
-	// Deficit is the leader's. It is DeficitNone for a transfer to the preferred replica.
-	Deficit Deficit
+	// Ineligibility is the leader's. It is IneligibilityNone for a transfer to the preferred replica.
+	Ineligibility Ineligibility
 }
 
 // Policy decides when a leader transfers its leadership, from observations alone. It is kept across terms.
@@ -93,12 +93,12 @@ func (p *Policy) SelectTransfer(o *Observation) Transfer {
 	return p.selectPreferredFollower(o)
 }
 
-func (p *Policy) updateSuperiorTimes(o *Observation) (hasDeficit bool) {
+func (p *Policy) updateSuperiorTimes(o *Observation) (hasIneligibility bool) {
 	previous := p.superiorTimes
 	p.superiorTimes = make(map[uint64]time.Duration)
 	for _, f := range o.Followers {
 		// The latencies of an idle group are out of date.
-		if d := o.Own.findDeficit(f.Fitness); d != DeficitNone && (d != DeficitLatency || o.IsBusy) {
+		if d := o.Own.findIneligibility(f.Eligibility); d != IneligibilityNone && (d != IneligibilityLatency || o.IsBusy) {
 			p.superiorTimes[f.ID] = previous[f.ID] + o.Interval
 		}
 	}
@@ -106,12 +106,12 @@ func (p *Policy) updateSuperiorTimes(o *Observation) (hasDeficit bool) {
 }
 
 // getDelay returns how long d must last before a transfer. Latency backs off faster, because the load of leading may be its cause.
-func (p *Policy) getDelay(d Deficit, probeInterval time.Duration) time.Duration {
+func (p *Policy) getDelay(d Ineligibility, probeInterval time.Duration) time.Duration {
 	switch d {
-	case DeficitReachability:
+	case IneligibilityReachability:
 		return probeInterval + reachabilityMargin<<p.BackoffCount
-	case DeficitLatency:
-		return latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxHandoverDoublings+1)
+	case IneligibilityLatency:
+		return latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxLeadershipTransferDoublings+1)
 	default:
 		return 0
 	}
@@ -121,15 +121,15 @@ func (p *Policy) getDelay(d Deficit, probeInterval time.Duration) time.Duration 
 func (p *Policy) selectFitterFollower(o *Observation) Transfer {
 	p.settledTime, p.stableTime = 0, 0
 	target := FindBestFollower(o.Followers, func(f Follower) bool {
-		return f.IsReady && p.superiorTimes[f.ID] > p.getDelay(o.Own.findDeficit(f.Fitness), o.ProbeInterval)
+		return f.IsReady && p.superiorTimes[f.ID] > p.getDelay(o.Own.findIneligibility(f.Eligibility), o.ProbeInterval)
 	})
 	if target.ID == 0 {
 		return Transfer{}
 	}
-	selected := Transfer{Target: target, Deficit: o.Own.findDeficit(target.Fitness)}
-	p.BackoffCount = min(p.BackoffCount+1, maxHandoverDoublings)
-	if selected.Deficit == DeficitLatency {
-		p.LatencyBackoffCount = min(p.LatencyBackoffCount+1, maxHandoverDoublings)
+	selected := Transfer{Target: target, Ineligibility: o.Own.findIneligibility(target.Eligibility)}
+	p.BackoffCount = min(p.BackoffCount+1, maxLeadershipTransferDoublings)
+	if selected.Ineligibility == IneligibilityLatency {
+		p.LatencyBackoffCount = min(p.LatencyBackoffCount+1, maxLeadershipTransferDoublings)
 	}
 	return selected
 }
@@ -138,7 +138,7 @@ func (p *Policy) selectFitterFollower(o *Observation) Transfer {
 // disagree cannot pass the leadership back and forth.
 func (p *Policy) selectPreferredFollower(o *Observation) Transfer {
 	index := slices.IndexFunc(o.Followers, func(f Follower) bool { return f.IsPreferred })
-	if o.IsPreferred || index < 0 || !o.Followers[index].Fitness.canReplace(o.Own) {
+	if o.IsPreferred || index < 0 || !o.Followers[index].Eligibility.canReplace(o.Own) {
 		p.stableTime = 0
 		return Transfer{}
 	}
@@ -148,10 +148,10 @@ func (p *Policy) selectPreferredFollower(o *Observation) Transfer {
 	if p.stableTime += o.Interval; p.lagTicks >= MaxLagTicks {
 		p.stableTime = 0
 	}
-	if o.Now-p.lastAttemptTime > 4*o.PreferredDelay<<maxHandoverDoublings {
+	if o.Now-p.lastAttemptTime > 4*o.PreferredDelay<<maxLeadershipTransferDoublings {
 		p.attemptCount = 0
 	}
-	if p.lagTicks > 0 || p.stableTime < o.PreferredDelay<<min(p.attemptCount, maxHandoverDoublings) {
+	if p.lagTicks > 0 || p.stableTime < o.PreferredDelay<<min(p.attemptCount, maxLeadershipTransferDoublings) {
 		return Transfer{}
 	}
 	p.stableTime = 0
@@ -164,11 +164,11 @@ func (p *Policy) selectPreferredFollower(o *Observation) Transfer {
 // equals it is the one that can serve soonest: the one that has applied, and then stored, the most.
 func FindBestFollower(followers []Follower, isEligible func(Follower) bool) (best Follower) {
 	for _, f := range followers {
-		if f.MatchIndex == 0 || f.Fitness.Causes&CauseNoQuorum != 0 || !isEligible(f) {
+		if f.MatchIndex == 0 || f.Eligibility.Causes&CauseNoQuorum != 0 || !isEligible(f) {
 			continue
 		}
 		if best.ID == 0 || f.IsReady && !best.IsReady || f.IsReady == best.IsReady && cmp.Or(
-			cmp.Compare(best.Fitness.findDeficit(f.Fitness), f.Fitness.findDeficit(best.Fitness)),
+			cmp.Compare(best.Eligibility.findIneligibility(f.Eligibility), f.Eligibility.findIneligibility(best.Eligibility)),
 			cmp.Compare(f.AppliedIndex, best.AppliedIndex), cmp.Compare(f.MatchIndex, best.MatchIndex)) > 0 {
 			best = f
 		}

@@ -22,13 +22,13 @@ func TestEveryBlockOfATableWithTwoVersionsOfAKeyIsVerified(t *testing.T) {
 	testutil.RequireNoError(t, db.Pebble.Set([]byte("a"), []byte("the current version"), pebble.NoSync))
 	testutil.RequireNoError(t, db.Flush())
 
-	table, damagedDirectory := testutil.Must(ListTables(db.Pebble))[0], t.TempDir()
+	table, corruptDirectory := testutil.Must(ListTables(db.Pebble))[0], t.TempDir()
 	data := testutil.Must(os.ReadFile(filepath.Join(directory, formatTableName(table))))
 	for offset := 0; offset < len(data); offset += 8 {
 		data[offset] ^= 4
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(damagedDirectory, formatTableName(table)), data, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(corruptDirectory, formatTableName(table)), data, 0o600))
 		data[offset] ^= 4
-		if checkTable(db.options, damagedDirectory, table) == nil {
+		if checkTable(db.options, corruptDirectory, table) == nil {
 			t.Errorf("a flipped bit at offset %d of %d is not detected", offset, len(data))
 		}
 	}

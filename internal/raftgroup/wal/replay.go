@@ -51,7 +51,7 @@ func (w *Writer) Replay() (*Log, error) {
 		return log, nil
 	}
 	w.active, w.last = log.Segments[len(log.Segments)-1], log.GetLast()
-	if w.DiscardedDamage != nil {
+	if w.DiscardedCorruption != nil {
 		tail = appendRecord(tail, w.HardState.encodeRecord())
 	}
 	if err := w.rewriteTail(tail); err != nil {
@@ -66,7 +66,7 @@ func (w *Writer) Replay() (*Log, error) {
 }
 
 // RecordCut makes the next HardState record say that damaged data was discarded.
-func (w *Writer) RecordCut(damage error) { w.DiscardedDamage, w.HardState.IsCut = damage, true }
+func (w *Writer) RecordCut(damage error) { w.DiscardedCorruption, w.HardState.IsCut = damage, true }
 
 // listSegments returns the last consecutive segment numbers, and sets obsoleteNumbers to the others.
 func (w *Writer) listSegments() (numbers []uint64, err error) {

@@ -14,8 +14,8 @@ import (
 // Writer appends to the log's files, off the loop. Only RemoveSegments may run concurrently
 // with its other methods.
 type Writer struct {
-	// DiscardedDamage is set if the log was opened without records that no crash explains.
-	DiscardedDamage error
+	// DiscardedCorruption is set if the log was opened without records that no crash explains.
+	DiscardedCorruption error
 
 	fs           vfs.FS
 	directory    string

@@ -3,9 +3,9 @@ package revocation
 import (
 	"time"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 const (

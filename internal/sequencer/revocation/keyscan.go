@@ -1,9 +1,9 @@
 package revocation
 
 import (
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )

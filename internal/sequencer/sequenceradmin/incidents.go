@@ -11,9 +11,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
 

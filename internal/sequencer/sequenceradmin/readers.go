@@ -7,8 +7,8 @@ import (
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 

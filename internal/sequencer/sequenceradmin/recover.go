@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (

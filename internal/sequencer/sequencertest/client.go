@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -125,7 +125,7 @@ func TestSealsOnlyGrow(t *testing.T) {
 	m.mustApply(t, Command{Seal: first})
 	m.mustApply(t, Command{Run: newRun(t, 2, 2)})
 	m.mustApply(t, Command{Time: testTime - 100, Seal: m.newSeal()})
-	if _, isRefused := m.mustApply(t, Command{Seal: first}).(Rejection); !isRefused {
+	if _, isRejected := m.mustApply(t, Command{Seal: first}).(Rejection); !isRejected {
 		t.Error("an earlier seal was accepted again")
 	}
 	if sealed := m.getCurrentLog().Seal; sealed.Size != 4 || sealed.Timestamp != testTime {

@@ -3,8 +3,8 @@ package state
 import (
 	"slices"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )

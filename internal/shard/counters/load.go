@@ -93,7 +93,7 @@ func (l *loader) loadRange(lower, upper []byte, limit int) (next []byte, err err
 		}
 		loaded := loadedRecord{binary.BigEndian.Uint64(key[keySize-8:]), record{time.Duration(binary.BigEndian.Uint64(value)), binary.BigEndian.Uint64(value[8:])}}
 		index := int(loaded.key % partitionCount)
-		if key[keySize-9] == kindHold {
+		if key[keySize-9] == kindReservation {
 			index = partitionCount
 		}
 		if loaded.expiry > l.now {

@@ -11,8 +11,8 @@ import (
 // the expiry and record.value (8 bytes each). New records thus mostly follow the old ones, and expiry is a range delete.
 // The prefix alone is the key of store.offset.
 const (
-	kindRecord = 0 // a counter or a receipt
-	kindHold   = 1
+	kindRecord      = 0 // a counter or a receipt
+	kindReservation = 1
 
 	keySize, valueSize = 1 + 8 + 1 + 8, 8 + 8
 )

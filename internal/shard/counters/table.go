@@ -29,15 +29,15 @@ const (
 // concurrent use. Each change goes to memory and to the batch of its command, and Load restores both together.
 type Table struct {
 	store
-	holdCounts map[uint64]int64 // of store.holds, by counter
+	reservationCounts map[uint64]int64 // of store.holds, by counter
 }
 
 // Load reads the table from the keys that start with prefix. shardTime is the last argument of SetTime.
 func (t *Table) Load(reader writebuffer.Reader, prefix byte, shardTime time.Time) error {
 	err := t.load(reader, prefix, shardTime)
-	t.holdCounts = make(map[uint64]int64)
+	t.reservationCounts = make(map[uint64]int64)
 	for _, hold := range t.holds {
-		t.holdCounts[hold.value]++
+		t.reservationCounts[hold.value]++
 	}
 	return err
 }
@@ -47,19 +47,19 @@ func (t *Table) SetTime(batch *writebuffer.Buffer, shardTime time.Time) {
 	t.setTime(batch, shardTime)
 	for eventID, hold := range t.holds {
 		if hold.expiry <= t.now {
-			t.forgetHold(eventID, hold)
+			t.forgetReservation(eventID, hold)
 		}
 	}
 }
 
 // Check returns the refusal that demands would get at shardTime, without receipts and holds, or nil.
-func (t *Table) Check(demands []shardapi.Demand, shardTime time.Time) *shardapi.Refusal {
-	return t.CheckEvent(&shardapi.Event{Demands: demands}, shardTime)
+func (t *Table) Check(demands []shardapi.QuotaRequest, shardTime time.Time) *shardapi.Rejection {
+	return t.CheckEvent(&shardapi.Event{QuotaRequests: demands}, shardTime)
 }
 
 // CheckEvent returns the refusal that Apply would return at shardTime, so it grants an event that a counter includes already.
-func (t *Table) CheckEvent(event *shardapi.Event, shardTime time.Time) *shardapi.Refusal {
-	return t.findRefusal(event, t.convertTime(shardTime))
+func (t *Table) CheckEvent(event *shardapi.Event, shardTime time.Time) *shardapi.Rejection {
+	return t.findRejection(event, t.convertTime(shardTime))
 }
 
 // IsZero reports whether the counter with key has no event at shardTime.
@@ -68,16 +68,16 @@ func (t *Table) IsZero(key uint64, shardTime time.Time) bool {
 }
 
 // Apply applies all demands of event, or returns a refusal and changes nothing.
-func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardapi.Refusal {
-	if refusal := t.findRefusal(event, t.now); refusal != nil {
+func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardapi.Rejection {
+	if refusal := t.findRejection(event, t.now); refusal != nil {
 		return refusal
 	}
-	for i := range event.Demands {
-		switch demand := &event.Demands[i]; demand.Action {
+	for i := range event.QuotaRequests {
+		switch demand := &event.QuotaRequests[i]; demand.Action {
 		case shardapi.ActionCharge, shardapi.ActionCount:
 			t.countEvent(batch, event, demand)
-		case shardapi.ActionHold:
-			t.addHold(batch, event.ID, demand.Key)
+		case shardapi.ActionReserve:
+			t.addReservation(batch, event.ID, demand.Key)
 		case shardapi.ActionRefund:
 			t.refundEvent(batch, event, demand.Key)
 		case shardapi.ActionCheck:
@@ -86,16 +86,16 @@ func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardap
 	return nil
 }
 
-// findRefusal prefers a reached limit to an allowance that is only held, and returns the longest wait.
-func (t *Table) findRefusal(event *shardapi.Event, now time.Duration) (refusal *shardapi.Refusal) {
-	for i := range event.Demands {
-		demand := &event.Demands[i]
+// findRejection prefers a reached limit to an allowance that is only held, and returns the longest wait.
+func (t *Table) findRejection(event *shardapi.Event, now time.Duration) (refusal *shardapi.Rejection) {
+	for i := range event.QuotaRequests {
+		demand := &event.QuotaRequests[i]
 		if demand.Action == shardapi.ActionCount || demand.Action == shardapi.ActionRefund {
 			continue
 		}
 		counter, interval := t.getRecord(demand.Key), getInterval(demand)
 		available := demand.Period - computeRemaining(counter, interval, now)
-		isHeld := demand.Action == shardapi.ActionHold && t.holdCounts[demand.Key] >= int64(available/interval)
+		isHeld := demand.Action == shardapi.ActionReserve && t.reservationCounts[demand.Key] >= int64(available/interval)
 		if available >= interval && !isHeld || t.hasGranted(event.ID, demand.Key, now) {
 			continue
 		}
@@ -107,7 +107,7 @@ func (t *Table) findRefusal(event *shardapi.Event, now time.Duration) (refusal *
 			}
 		}
 		if refusal == nil || wait > refusal.Wait {
-			refusal = &shardapi.Refusal{Key: demand.Key, Wait: wait}
+			refusal = &shardapi.Rejection{Key: demand.Key, Wait: wait}
 		}
 	}
 	return refusal
@@ -117,7 +117,7 @@ func (t *Table) hasGranted(eventID, key uint64, now time.Duration) bool {
 	return eventID != 0 && (t.holds[eventID].expiry > now || t.getRecord(makeReceiptKey(eventID, key)).expiry > now)
 }
 
-func getInterval(demand *shardapi.Demand) time.Duration {
+func getInterval(demand *shardapi.QuotaRequest) time.Duration {
 	return max(demand.Period/time.Duration(max(demand.Count, 1)), 1)
 }
 
@@ -136,8 +136,8 @@ func computeRemaining(counter record, interval, now time.Duration) time.Duration
 func makeReceiptKey(eventID, key uint64) uint64 { return key + eventID }
 
 // countEvent raises no counter to more than two events beyond its limit.
-func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, demand *shardapi.Demand) {
-	t.ReleaseHold(batch, event.ID)
+func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, demand *shardapi.QuotaRequest) {
+	t.ReleaseReservation(batch, event.ID)
 	receiptKey := makeReceiptKey(event.ID, demand.Key)
 	if receipt := t.getRecord(receiptKey); event.ID != 0 && receipt.expiry > t.now {
 		if receipt.value != uint64(event.Job) {
@@ -160,7 +160,7 @@ func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, dem
 func (t *Table) refundEvent(batch *writebuffer.Buffer, event *shardapi.Event, key uint64) {
 	receiptKey := makeReceiptKey(event.ID, key)
 	if receipt := t.getRecord(receiptKey); receipt.expiry <= t.now || receipt.value != uint64(event.Job) || event.Job == 0 {
-		t.ReleaseHold(batch, event.ID)
+		t.ReleaseReservation(batch, event.ID)
 		return
 	}
 	t.putRecord(batch, receiptKey, record{})
@@ -174,28 +174,28 @@ func (t *Table) Decrement(batch *writebuffer.Buffer, key uint64) {
 	t.putRecord(batch, key, counter)
 }
 
-// addHold keeps the expiry of a hold that exists.
-func (t *Table) addHold(batch *writebuffer.Buffer, eventID, key uint64) {
+// addReservation keeps the expiry of a hold that exists.
+func (t *Table) addReservation(batch *writebuffer.Buffer, eventID, key uint64) {
 	if t.hasGranted(eventID, key, t.now) {
 		return
 	}
-	hold := record{t.now + shardapi.HoldLifetime, key}
+	hold := record{t.now + shardapi.ReservationLifetime, key}
 	t.holds[eventID] = hold
-	t.holdCounts[key]++
-	t.writeRecord(batch, kindHold, eventID, hold, true)
+	t.reservationCounts[key]++
+	t.writeRecord(batch, kindReservation, eventID, hold, true)
 }
 
-// ReleaseHold ends the hold of the event with eventID, if it has one.
-func (t *Table) ReleaseHold(batch *writebuffer.Buffer, eventID uint64) {
+// ReleaseReservation ends the hold of the event with eventID, if it has one.
+func (t *Table) ReleaseReservation(batch *writebuffer.Buffer, eventID uint64) {
 	if hold, found := t.holds[eventID]; found {
-		t.forgetHold(eventID, hold)
-		batch.Delete(t.makeKey(kindHold, eventID, hold))
+		t.forgetReservation(eventID, hold)
+		batch.Delete(t.makeKey(kindReservation, eventID, hold))
 	}
 }
 
-func (t *Table) forgetHold(eventID uint64, hold record) {
+func (t *Table) forgetReservation(eventID uint64, hold record) {
 	delete(t.holds, eventID)
-	if t.holdCounts[hold.value]--; t.holdCounts[hold.value] == 0 {
-		delete(t.holdCounts, hold.value)
+	if t.reservationCounts[hold.value]--; t.reservationCounts[hold.value] == 0 {
+		delete(t.reservationCounts, hold.value)
 	}
 }

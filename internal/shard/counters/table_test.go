@@ -53,16 +53,16 @@ func (f *fixture) advanceTime(step time.Duration) {
 	f.write(func(batch *writebuffer.Buffer) { f.table.SetTime(batch, f.now) })
 }
 
-func (f *fixture) apply(id uint64, job shardapi.JobID, demands ...shardapi.Demand) (refusal *shardapi.Refusal) {
+func (f *fixture) apply(id uint64, job shardapi.JobID, demands ...shardapi.QuotaRequest) (refusal *shardapi.Rejection) {
 	f.write(func(batch *writebuffer.Buffer) {
-		refusal = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, Demands: demands})
+		refusal = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, QuotaRequests: demands})
 	})
 	return refusal
 }
 
-// newDemand has a period of a day.
-func newDemand(action shardapi.Action, count int64) shardapi.Demand {
-	return shardapi.Demand{Key: 1, Count: count, Period: 24 * time.Hour, Action: action}
+// newQuotaRequest has a period of a day.
+func newQuotaRequest(action shardapi.Action, count int64) shardapi.QuotaRequest {
+	return shardapi.QuotaRequest{Key: 1, Count: count, Period: 24 * time.Hour, Action: action}
 }
 
 // checkAllowed restarts the table, charges it until the limit of count rejects an event, and returns the wait.
@@ -70,7 +70,7 @@ func (f *fixture) checkAllowed(count int64, expectedCount int) time.Duration {
 	f.Helper()
 	f.table = f.loadTable()
 	for allowedCount := 0; allowedCount <= expectedCount; allowedCount++ {
-		if refusal := f.apply(0, 0, newDemand(shardapi.ActionCharge, count)); refusal != nil {
+		if refusal := f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, count)); refusal != nil {
 			if allowedCount < expectedCount {
 				f.Fatalf("%d events were allowed, expected %d", allowedCount, expectedCount)
 			}
@@ -94,9 +94,9 @@ func TestLimitAllowsABurstAndRefills(t *testing.T) {
 	}
 }
 
-func TestLimitWithSeveralEventsPerSecondHolds(t *testing.T) {
+func TestLimitWithSeveralEventsPerSecondApplies(t *testing.T) {
 	f := newFixture(t)
-	demand := shardapi.Demand{Key: 2, Count: 40, Period: 10 * time.Second, Action: shardapi.ActionCharge}
+	demand := shardapi.QuotaRequest{Key: 2, Count: 40, Period: 10 * time.Second, Action: shardapi.ActionCharge}
 	for _, expectedCount := range []int{40, 4, 4} {
 		count := 0
 		for count < 100 && f.apply(0, 0, demand) == nil {
@@ -111,14 +111,14 @@ func TestLimitWithSeveralEventsPerSecondHolds(t *testing.T) {
 func TestChangedLimitKeepsTheCounts(t *testing.T) {
 	f := newFixture(t)
 	for range 4 {
-		f.apply(0, 0, newDemand(shardapi.ActionCharge, 6))
+		f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, 6))
 	}
 	f.checkAllowed(5, 1)
 	f.checkAllowed(4, 0)
 	f.checkAllowed(8, 3)
 }
 
-func TestRefusalUnderALowerLimitKeepsTheCounts(t *testing.T) {
+func TestRejectionUnderALowerLimitKeepsTheCounts(t *testing.T) {
 	f := newFixture(t)
 	f.checkAllowed(24, 24)
 	f.checkAllowed(5, 0)
@@ -144,10 +144,10 @@ func TestStepBackKeepsTheRemainingWait(t *testing.T) {
 }
 
 func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
-	charge, refund := newDemand(shardapi.ActionCharge, 1), newDemand(shardapi.ActionRefund, 1)
+	charge, refund := newQuotaRequest(shardapi.ActionCharge, 1), newQuotaRequest(shardapi.ActionRefund, 1)
 	type step struct {
 		job    shardapi.JobID
-		demand shardapi.Demand
+		demand shardapi.QuotaRequest
 	}
 	for name, test := range map[string]struct {
 		steps         []step
@@ -176,41 +176,41 @@ func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
 
 func TestRejectedEventChangesNoCounter(t *testing.T) {
 	f := newFixture(t)
-	full := shardapi.Demand{Key: 2, Count: 1, Period: time.Hour, Action: shardapi.ActionCharge}
+	full := shardapi.QuotaRequest{Key: 2, Count: 1, Period: time.Hour, Action: shardapi.ActionCharge}
 	f.apply(0, 0, full)
-	if refusal := f.apply(0, 0, newDemand(shardapi.ActionCharge, 3), full); refusal == nil || refusal.Key != full.Key {
+	if refusal := f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, 3), full); refusal == nil || refusal.Key != full.Key {
 		t.Errorf("the refusal is %+v, expected one of the full counter", refusal)
 	}
 	f.checkAllowed(3, 3)
 }
 
-func TestEventsInProgressHoldTheAllowance(t *testing.T) {
+func TestEventsInProgressReserveTheAllowance(t *testing.T) {
 	f := newFixture(t)
-	checkHold := func(id uint64, expected string) {
+	checkReservation := func(id uint64, expected string) {
 		t.Helper()
 		f.table = f.loadTable()
 		actual := "granted"
-		if refusal := f.apply(id, 1, newDemand(shardapi.ActionHold, 2)); refusal != nil {
+		if refusal := f.apply(id, 1, newQuotaRequest(shardapi.ActionReserve, 2)); refusal != nil {
 			actual = map[bool]string{true: "held", false: "limited"}[refusal.Wait == 0]
 		}
 		if actual != expected {
 			t.Fatalf("event %d is %s, expected %s", id, actual, expected)
 		}
 	}
-	checkHold(10, "granted")
-	checkHold(20, "granted") // Its frontend dies.
-	checkHold(10, "granted")
-	checkHold(30, "held")
-	f.apply(10, 1, newDemand(shardapi.ActionRefund, 2))
-	checkHold(30, "granted")
-	f.apply(30, 1, newDemand(shardapi.ActionCount, 2))
-	checkHold(40, "held")
-	f.advanceTime(shardapi.HoldLifetime)
-	if refusal := f.apply(40, 1, newDemand(shardapi.ActionHold, 2)); refusal != nil {
+	checkReservation(10, "granted")
+	checkReservation(20, "granted") // Its frontend dies.
+	checkReservation(10, "granted")
+	checkReservation(30, "held")
+	f.apply(10, 1, newQuotaRequest(shardapi.ActionRefund, 2))
+	checkReservation(30, "granted")
+	f.apply(30, 1, newQuotaRequest(shardapi.ActionCount, 2))
+	checkReservation(40, "held")
+	f.advanceTime(shardapi.ReservationLifetime)
+	if refusal := f.apply(40, 1, newQuotaRequest(shardapi.ActionReserve, 2)); refusal != nil {
 		t.Fatalf("the refusal after the hold's expiry is %+v", refusal)
 	}
-	f.apply(40, 1, newDemand(shardapi.ActionCount, 2))
-	checkHold(50, "limited")
+	f.apply(40, 1, newQuotaRequest(shardapi.ActionCount, 2))
+	checkReservation(50, "limited")
 }
 
 func (f *fixture) countStoredRecords() (recordCount int) {
@@ -226,8 +226,8 @@ func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
 	for range 100 {
 		f.write(func(batch *writebuffer.Buffer) {
 			for range 2000 {
-				demand := shardapi.Demand{Key: random.Uint64(), Count: 1, Period: time.Second, Action: shardapi.ActionCharge}
-				f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}})
+				demand := shardapi.QuotaRequest{Key: random.Uint64(), Count: 1, Period: time.Second, Action: shardapi.ActionCharge}
+				f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{demand}})
 			}
 		})
 		if f.advanceTime(time.Second); f.table.Len() > partitionCount*minSweepSize {
@@ -246,7 +246,7 @@ func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
 func TestRestartsChangeNoResult(t *testing.T) {
 	steady, restarted, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(2, 2))
 	for index := range 20_000 {
-		demand := shardapi.Demand{Key: random.Uint64N(5) << 32, Count: 1 + random.Int64N(3), Period: 100 * time.Second, Action: shardapi.Action(random.IntN(5))}
+		demand := shardapi.QuotaRequest{Key: random.Uint64N(5) << 32, Count: 1 + random.Int64N(3), Period: 100 * time.Second, Action: shardapi.Action(random.IntN(5))}
 		id, job := 1+random.Uint64N(20), shardapi.JobID(1+random.IntN(2))
 		if a, b := steady.apply(id, job, demand), restarted.apply(id, job, demand); (a == nil) != (b == nil) || a != nil && *a != *b {
 			t.Fatalf("step %d has the refusals %+v and %+v", index, a, b)
@@ -262,13 +262,13 @@ func TestRestartsChangeNoResult(t *testing.T) {
 			restarted.table = restarted.loadTable()
 		}
 	}
-	if !maps.Equal(steady.table.holdCounts, restarted.table.holdCounts) {
-		t.Errorf("the numbers of holds are %v and %v", steady.table.holdCounts, restarted.table.holdCounts)
+	if !maps.Equal(steady.table.reservationCounts, restarted.table.reservationCounts) {
+		t.Errorf("the numbers of holds are %v and %v", steady.table.reservationCounts, restarted.table.reservationCounts)
 	}
 }
 
 func TestRefundsDeleteARecordThatWasOverwrittenAfterAFlush(t *testing.T) {
-	f, demand := newFixture(t), shardapi.Demand{Key: 1, Count: 100, Period: 10 * time.Second, Action: shardapi.ActionCharge}
+	f, demand := newFixture(t), shardapi.QuotaRequest{Key: 1, Count: 100, Period: 10 * time.Second, Action: shardapi.ActionCharge}
 	for range 12 {
 		f.apply(0, 0, demand)
 	}
@@ -289,8 +289,8 @@ func TestLargeTableIsLoadedWhole(t *testing.T) {
 		f.write(func(batch *writebuffer.Buffer) {
 			for range serialRecordCount / 100 {
 				keys = append(keys, random.Uint64())
-				demand := shardapi.Demand{Key: keys[len(keys)-1], Count: 7, Period: time.Duration(1+random.IntN(2)) * time.Hour, Action: shardapi.ActionCharge}
-				f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}})
+				demand := shardapi.QuotaRequest{Key: keys[len(keys)-1], Count: 7, Period: time.Duration(1+random.IntN(2)) * time.Hour, Action: shardapi.ActionCharge}
+				f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{demand}})
 			}
 		})
 		f.advanceTime(3 * time.Second)
@@ -349,8 +349,8 @@ func BenchmarkTable(b *testing.B) {
 	f := newFixture(b)
 	addBatch := func(batch *writebuffer.Buffer) {
 		for range batchSize {
-			demand := shardapi.Demand{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}
-			f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}})
+			demand := shardapi.QuotaRequest{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}
+			f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{demand}})
 		}
 	}
 	startTime := time.Now()

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
@@ -127,8 +127,8 @@ func (s *State) deleteCopiedEvidence(batch *writebuffer.Buffer, order *shardapi.
 	}
 }
 
-func (s *State) auditRefusal(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, request *shardapi.FinalizeRequest) {
-	record := s.newOrderRecord(audit.KindIssuanceRefused, now, order, request.Issuance.ClientAddress)
+func (s *State) auditRejection(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, request *shardapi.FinalizeRequest) {
+	record := s.newOrderRecord(audit.KindIssuanceRejected, now, order, request.Issuance.ClientAddress)
 	record.Evidence, record.Problem = request.Issuance.CAAEvidence, request.Problem
 	s.appendDerivedRecord(batch, record)
 }
@@ -159,7 +159,7 @@ func (s *State) auditOutcomes(batch *writebuffer.Buffer, now time.Time, command 
 			record.Methods |= audit.NewMethodSet(validation.Type)
 		}
 		if len(rejected) > 0 && rejected[0] == issuance.Order {
-			record.Kind, record.Problem, rejected = audit.KindIssuanceRefused, newRejectedEntryProblem(), rejected[1:]
+			record.Kind, record.Problem, rejected = audit.KindIssuanceRejected, newRejectedEntryProblem(), rejected[1:]
 		}
 		if spans[0].FirstSerial == 0 {
 			record.Serials = nil

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heliotrope.example/mtca/internal/shard/hashindex"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/shard/hashindex"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/internal/writebuffer/buffertest"

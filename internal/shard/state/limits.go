@@ -8,33 +8,33 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-// ErrChargeRefused is the result of a command that a counter has rejected.
-var ErrChargeRefused = errors.New("a rate limit rejects the command")
+// ErrChargeRejected is the result of a command that a counter has rejected.
+var ErrChargeRejected = errors.New("a rate limit rejects the command")
 
 func (s *State) applyEvents(batch *writebuffer.Buffer, _ time.Time, request *shardapi.EventsRequest) error {
-	reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
+	reply := &shardapi.EventsReply{Rejections: make([]*shardapi.Rejection, len(request.Events))}
 	for i := range request.Events {
-		reply.Refusals[i] = s.counters.Apply(batch, &request.Events[i])
+		reply.Rejections[i] = s.counters.Apply(batch, &request.Events[i])
 	}
 	s.result = reply
 	return nil
 }
 
 // applyCharges reports whether the counters have accepted the charges of the current command.
-func (s *State) applyCharges(batch *writebuffer.Buffer, charges []shardapi.Demand) bool {
-	refusal := s.counters.Apply(batch, &shardapi.Event{Demands: charges})
+func (s *State) applyCharges(batch *writebuffer.Buffer, charges []shardapi.QuotaRequest) bool {
+	refusal := s.counters.Apply(batch, &shardapi.Event{QuotaRequests: charges})
 	if refusal != nil {
-		s.result = ErrChargeRefused
+		s.result = ErrChargeRejected
 	}
 	return refusal == nil
 }
 
 // CheckEvent returns the refusal that event would get at now, or nil.
-func (s *State) CheckEvent(event *shardapi.Event, now time.Time) *shardapi.Refusal {
+func (s *State) CheckEvent(event *shardapi.Event, now time.Time) *shardapi.Rejection {
 	return s.counters.CheckEvent(event, now)
 }
 
-// CheckDemands is CheckEvent for the demands of a command, which have no receipts and holds.
-func (s *State) CheckDemands(demands []shardapi.Demand, now time.Time) *shardapi.Refusal {
+// CheckQuotaRequests is CheckEvent for the demands of a command, which have no receipts and holds.
+func (s *State) CheckQuotaRequests(demands []shardapi.QuotaRequest, now time.Time) *shardapi.Rejection {
 	return s.counters.Check(demands, now)
 }

@@ -123,7 +123,7 @@ func (m *model) createOrder() {
 	binary.BigEndian.PutUint64(order.ID[8:], m.random.Uint64())
 	order.Identifiers = []acme.Identifier{{Type: acme.IdentifierDNS, Value: fmt.Sprint(m.random.IntN(1+m.random.IntN(30)), ".test")}}
 	order.AttemptKeys = []uint64{m.random.Uint64N(20)}
-	request := &shardapi.CreateOrderRequest{Order: order, Charges: []shardapi.Demand{{Key: order.AttemptKeys[0], Count: 100, Period: 100 * time.Hour, Action: shardapi.ActionCount}}}
+	request := &shardapi.CreateOrderRequest{Order: order, Charges: []shardapi.QuotaRequest{{Key: order.AttemptKeys[0], Count: 100, Period: 100 * time.Hour, Action: shardapi.ActionCount}}}
 	var replaced *modelOrder
 	if len(m.orders) > 0 && m.random.IntN(2) == 0 {
 		if replaced = m.selectOrder(60); m.getAge(replaced.Order.ID) > 7*24*time.Hour {

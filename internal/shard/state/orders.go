@@ -127,7 +127,7 @@ func (s *State) recordFirstOrder(batch *writebuffer.Buffer, now time.Time, order
 
 func (s *State) recordValidation(batch *writebuffer.Buffer, now time.Time, request *shardapi.ValidationRequest) error {
 	if request.Validation.Stage == shardapi.ValidationSucceeded {
-		s.counters.ReleaseHold(batch, request.ID.GetEventID())
+		s.counters.ReleaseReservation(batch, request.ID.GetEventID())
 	}
 	stored, err := s.getAuthorization(batch, request.ID)
 	if stored == nil {
@@ -184,7 +184,7 @@ func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 	case shardapi.FinalizationStarted:
 		next.PublicKeyInfo = bytes.Clone(issuance.PublicKeyInfo)
 	case shardapi.FinalizationFailed:
-		s.auditRefusal(batch, now, &current.Order, request)
+		s.auditRejection(batch, now, &current.Order, request)
 		if err := s.forbidReuse(batch, &current.Order, request.Problem); err != nil {
 			return err
 		}

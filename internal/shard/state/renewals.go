@@ -19,7 +19,7 @@ func (s *State) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order 
 		s.counters.Decrement(batch, key)
 	}
 	switch {
-	case mayLackPrecedent(issuance) && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
+	case mayBeMissingPrecedent(issuance) && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
 		return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
@@ -28,8 +28,8 @@ func (s *State) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order 
 	return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
 }
 
-// mayLackPrecedent reports whether the certificate has passed a limit, so that its names are a precedent only if they were one before.
-func mayLackPrecedent(issuance *shardapi.Issuance) bool {
+// mayBeMissingPrecedent reports whether the certificate has passed a limit, so that its names are a precedent only if they were one before.
+func mayBeMissingPrecedent(issuance *shardapi.Issuance) bool {
 	return issuance.HasPassedLimit || issuance.HasUnchargedNames
 }
 
@@ -68,7 +68,7 @@ func (s *State) ReadHistory(reader writebuffer.Reader, request *shardapi.CreateO
 			return nil //nolint:nilerr // The frontend repeats the checks, and reports the problem.
 		}
 		request.Replaced = &issuance.Order
-		if hasSameNames && !mayLackPrecedent(issuance) { // CanClaimAtCreation has shown that it is recent.
+		if hasSameNames && !mayBeMissingPrecedent(issuance) { // CanClaimAtCreation has shown that it is recent.
 			request.Limits.Precedent = shardapi.PrecedentSameAccount
 			return nil
 		}
@@ -86,8 +86,8 @@ func (s *State) updatePlacementFlag() {
 }
 
 // SelectExemption sets the fields of order that describe its exemption, and returns the charges that the exemption costs.
-func (s *State) SelectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.Demand) {
-	replacementCharges, renewalCharges := slices.Clip(limits.ReplacementAttempts), []shardapi.Demand{limits.RenewalAttempts}
+func (s *State) SelectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.QuotaRequest) {
+	replacementCharges, renewalCharges := slices.Clip(limits.ReplacementAttempts), []shardapi.QuotaRequest{limits.RenewalAttempts}
 	if limits.Precedent != shardapi.PrecedentSameAccount {
 		renewalCharges = append(renewalCharges, limits.TransferAttempts)
 	}

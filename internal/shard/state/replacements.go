@@ -17,7 +17,7 @@ func (s *State) isReplaceable(reader writebuffer.Reader, now time.Time, request 
 			return err == nil, err
 		}
 	}
-	previous, err := s.FindReplacement(reader, *request.Replaced, request.LacksEarlierMark)
+	previous, err := s.FindReplacement(reader, *request.Replaced, request.IsMissingEarlierMark)
 	if err != nil || previous == (shardapi.OrderID{}) {
 		return err == nil, err
 	}
@@ -26,11 +26,11 @@ func (s *State) isReplaceable(reader writebuffer.Reader, now time.Time, request 
 }
 
 // FindReplacement returns the order that renews the order id, or the zero ID. It reads nothing unless there is one, or id
-// precedes the layout and lacksEarlierMark is not set. It may run off the loop.
-func (s *State) FindReplacement(reader writebuffer.Reader, id shardapi.OrderID, lacksEarlierMark bool) (shardapi.OrderID, error) {
+// precedes the layout and isMissingEarlierMark is not set. It may run off the loop.
+func (s *State) FindReplacement(reader writebuffer.Reader, id shardapi.OrderID, isMissingEarlierMark bool) (shardapi.OrderID, error) {
 	x := s.indexes.Load()
 	replacement, err := findIndexRecord[shardapi.OrderID](reader, x.replacements, hashOrderID(id))
-	if !lacksEarlierMark && (x.layout == nil || bytes.Compare(id[:], x.layout.HighestOrder[:]) <= 0) {
+	if !isMissingEarlierMark && (x.layout == nil || bytes.Compare(id[:], x.layout.HighestOrder[:]) <= 0) {
 		for _, key := range [][]byte{makeOrderKey(id, partReplacement), makeReplacementKey(id)} {
 			if replacement == nil && err == nil {
 				replacement, err = getRecord[shardapi.OrderID](reader, key)

@@ -17,8 +17,8 @@ func joinWords[E Element](element *E) *big.Int {
 	return value
 }
 
-// drawElement returns a number below prime that is near 0, prime/2 or prime, or that has extreme words.
-func drawElement[E Element](random *rand.Rand, prime *big.Int) (element E) {
+// sampleElement returns a number below prime that is near 0, prime/2 or prime, or that has extreme words.
+func sampleElement[E Element](random *rand.Rand, prime *big.Int) (element E) {
 	value := new(big.Int)
 	if random.IntN(4) == 0 {
 		value.Mul(prime, big.NewInt(random.Int64N(2))).Rsh(value, 1).Add(value, big.NewInt(random.Int64N(5)-2))
@@ -45,7 +45,7 @@ func checkCurve[E Element](t *testing.T, c *Curve[E], prime *big.Int, seed uint6
 	var first, operand Point[E]
 	var v []*big.Int
 	for _, element := range []*E{&first.X, &first.Y, &first.Z, &operand.X, &operand.Y, &operand.Z} {
-		*element = drawElement[E](random, prime)
+		*element = sampleElement[E](random, prime)
 		v = append(v, m.Multiply(joinWords(element), rInverse))
 	}
 	check := func(name string, run func(*Point[E]), expected ...*big.Int) {

@@ -9,7 +9,7 @@ const windowWidth = 5
 type Signature struct {
 	Key          *Key
 	Digest, R, S []byte
-	Verdict      Verdict
+	Result       Result
 }
 
 // batch holds the signatures whose r and s are in range. The lanes from count on repeat the last of them.
@@ -42,7 +42,7 @@ func (c *Curve) VerifyBatch(signatures []*Signature) {
 	}
 	verdicts := c.compareX(w, b.r[:b.count])
 	for lane, signature := range b.signatures[:b.count] {
-		signature.Verdict = verdicts[lane]
+		signature.Result = verdicts[lane]
 	}
 }
 
@@ -54,10 +54,10 @@ func (c *Curve) prepareBatch(w *verifyWorkspace, b *batch, signatures []*Signatu
 		r, isRInRange := c.decodeScalar(signature.R)
 		s, isSInRange := c.decodeScalar(signature.S)
 		if !isRInRange || !isSInRange {
-			signature.Verdict = Invalid
+			signature.Result = Invalid
 			continue
 		}
-		signature.Verdict = Undecided
+		signature.Result = Undecided
 		b.signatures[b.count], b.keys[b.count], b.r[b.count] = signature, signature.Key, r
 		digests.setLane(b.count, new(c.decodeDigest(signature.Digest)))
 		rs.setLane(b.count, &r)

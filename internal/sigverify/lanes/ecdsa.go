@@ -5,12 +5,12 @@ import (
 	"sync"
 )
 
-// Verdict is the result of an ECDSA verification.
-type Verdict int
+// Result is the result of an ECDSA verification.
+type Result int
 
 const (
 	// Invalid means that the signature does not match.
-	Invalid Verdict = iota
+	Invalid Result = iota
 	// Valid means that it does.
 	Valid
 	// Undecided means that an addition had equal or opposite operands, which only a constructed input causes.
@@ -32,7 +32,7 @@ var verifyWorkspaces = sync.Pool{New: func() any { return new(verifyWorkspace) }
 
 // Verify checks whether the big-endian integers r and s are a signature of digest (FIPS 186-5, Section 6.4.2).
 // Each lane sums one block of the tables. The verdict is Undecided if the key has no table.
-func (k *Key) Verify(digest, r, s []byte) Verdict {
+func (k *Key) Verify(digest, r, s []byte) Result {
 	c := k.curve
 	rValue, isRInRange := c.decodeScalar(r)
 	sValue, isSInRange := c.decodeScalar(s)
@@ -87,7 +87,7 @@ func (c *Curve) divideScalars(w *verifyWorkspace, digest, r, s *integer) (u1, u2
 
 // compareX checks whether the affine x-coordinate in lane i of w.sum is r[i] modulo the order. The prime is less
 // than twice the order, so the coordinate would be r[i] or r[i] plus the order. It overwrites w.sum.
-func (c *Curve) compareX(w *verifyWorkspace, r []integer) (verdicts [LaneCount]Verdict) {
+func (c *Curve) compareX(w *verifyWorkspace, r []integer) (verdicts [LaneCount]Result) {
 	w.c = element{}
 	for lane := range r {
 		w.c.setLane(lane, &r[lane])

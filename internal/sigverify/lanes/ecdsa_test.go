@@ -84,17 +84,17 @@ func (c testCurve) parseBatch(tests []testSignature) (signatures []*Signature, k
 	return signatures, keys
 }
 
-// checkVerdicts verifies a batch in all three ways.
-func (c testCurve) checkVerdicts(t *testing.T, tests []testSignature, expected []bool) {
+// checkResults verifies a batch in all three ways.
+func (c testCurve) checkResults(t *testing.T, tests []testSignature, expected []bool) {
 	signatures, keys := c.parseBatch(tests)
 	check := func(method string) {
 		for lane, test := range tests {
-			verdict := signatures[lane].Verdict
+			verdict := signatures[lane].Result
 			if verdict == Undecided && test.mustDecide || verdict != Undecided && (verdict == Valid) != expected[lane] {
 				t.Fatalf("%s, lane %d, key %x, digest %x, r %x, s %x: verdict %d, but crypto/ecdsa gives %t",
 					method, lane, testutil.Must(test.key.Bytes()), test.digest, test.r, test.s, verdict, expected[lane])
 			}
-			signatures[lane].Verdict = -1
+			signatures[lane].Result = -1
 		}
 	}
 	c.VerifyBatch(signatures)
@@ -106,7 +106,7 @@ func (c testCurve) checkVerdicts(t *testing.T, tests []testSignature, expected [
 	c.VerifyBatch(signatures)
 	check("batch with tables")
 	for _, signature := range signatures {
-		signature.Verdict = signature.Key.Verify(signature.Digest, signature.R, signature.S)
+		signature.Result = signature.Key.Verify(signature.Digest, signature.R, signature.S)
 	}
 	check("single")
 }
@@ -119,7 +119,7 @@ func (c testCurve) checkBesideOthers(t *testing.T, test testSignature, neighbors
 		lane := change >> (4 + 3*index) % (len(tests) + 1)
 		tests, expected = slices.Insert(tests, lane, added), slices.Insert(expected, lane, added.verifyStandard())
 	}
-	c.checkVerdicts(t, tests, expected)
+	c.checkResults(t, tests, expected)
 }
 
 func (c testCurve) generateSignatures(count int) (tests []testSignature) {
@@ -206,7 +206,7 @@ func fuzzCurve(f *testing.F, c testCurve) {
 	})
 }
 
-func TestOrdinarySignaturesGetTheirVerdicts(t *testing.T) {
+func TestOrdinarySignaturesGetTheirResults(t *testing.T) {
 	for _, c := range listCurves(t) {
 		for change := range 100 {
 			c.checkBesideOthers(t, c.generateSignature(20+change%45), c.generateSignatures(6), 601*change)
@@ -224,8 +224,8 @@ func TestInfiniteSumIsUndecidedInItsLaneOnly(t *testing.T) {
 		}
 		signatures, _ := c.parseBatch([]testSignature{infinite})
 		c.VerifyBatch(signatures)
-		if signatures[0].Verdict != Undecided {
-			t.Errorf("verdict %d, expected Undecided", signatures[0].Verdict)
+		if signatures[0].Result != Undecided {
+			t.Errorf("verdict %d, expected Undecided", signatures[0].Result)
 		}
 	}
 }
@@ -252,8 +252,8 @@ func TestRejectsInvalidPointsAndScalars(t *testing.T) {
 			{new(big.Int).Add(r, parameters.N), s}, {r, new(big.Int).Add(s, parameters.N)}, {new(big.Int).SetBit(r, 416, 1), s},
 		} {
 			invalid := testSignature{valid.key, valid.digest, pair[0].Bytes(), pair[1].Bytes(), true}
-			c.checkVerdicts(t, []testSignature{invalid}, []bool{false})
-			c.checkVerdicts(t, slices.Insert(c.generateSignatures(7), index, invalid), slices.Insert(slices.Repeat([]bool{true}, 7), index, false))
+			c.checkResults(t, []testSignature{invalid}, []bool{false})
+			c.checkResults(t, slices.Insert(c.generateSignatures(7), index, invalid), slices.Insert(slices.Repeat([]bool{true}, 7), index, false))
 		}
 	}
 }

@@ -20,8 +20,8 @@ const (
 	flatMemoryMargin = 16 << 20
 )
 
-// Verdict is the result of one criterion.
-type Verdict struct {
+// CriterionResult is the result of one criterion.
+type CriterionResult struct {
 	Criterion string `json:"criterion"`
 	// Performance marks a criterion that depends on the speed of the machine.
 	Performance bool   `json:"performance"`
@@ -35,7 +35,7 @@ type criterion struct {
 	evaluate    func(*Result) (passed bool, measured string)
 }
 
-// Evaluate sets result.Verdicts, and returns an error if one of them or a promise failed. Without
+// Evaluate sets result.Results, and returns an error if one of them or a promise failed. Without
 // withPerformance it evaluates only correctness.
 func (s Scenario) Evaluate(result *Result, withPerformance bool) (err error) {
 	criteria := slices.Concat(listCommonCriteria(), s.criteria)
@@ -46,14 +46,14 @@ func (s Scenario) Evaluate(result *Result, withPerformance bool) (err error) {
 		if criterion.performance && !withPerformance {
 			continue
 		}
-		verdict := Verdict{Criterion: criterion.name, Performance: criterion.performance}
+		verdict := CriterionResult{Criterion: criterion.name, Performance: criterion.performance}
 		if verdict.Passed, verdict.Measured = criterion.evaluate(result); !verdict.Passed {
 			err = errors.Join(err, fmt.Errorf("failed: %s", verdict.Criterion))
 		}
-		result.Verdicts = append(result.Verdicts, verdict)
+		result.Results = append(result.Results, verdict)
 	}
 	if !withPerformance {
-		result.Promises = slices.DeleteFunc(result.Promises, func(verdict check.Verdict) bool { return verdict.Promise == check.Latency })
+		result.Promises = slices.DeleteFunc(result.Promises, func(verdict check.Result) bool { return verdict.Promise == check.Latency })
 	}
 	return errors.Join(err, check.JoinFailures(result.Promises))
 }
@@ -65,7 +65,7 @@ func listCommonCriteria() []criterion {
 		}},
 		{name: "certificates are issued and none is wrong", evaluate: func(r *Result) (bool, string) {
 			issued := r.Load.Orders.Outcomes[load.OutcomeIssued]
-			return issued > 0 && r.Load.WrongAnswers == 0, fmt.Sprintf("%d issued, %d wrong", issued, r.Load.WrongAnswers)
+			return issued > 0 && r.Load.WrongResponses == 0, fmt.Sprintf("%d issued, %d wrong", issued, r.Load.WrongResponses)
 		}},
 		requireTested(check.Stored),
 		{name: "no correct order fails permanently", evaluate: func(r *Result) (bool, string) {
@@ -110,12 +110,12 @@ func requireGoodput(fraction float64) criterion {
 	}}
 }
 
-func requireOnlyRefusals() criterion {
+func requireOnlyRejections() criterion {
 	return criterion{"every miss is a refusal with Retry-After", true, func(r *Result) (bool, string) {
-		refusedCount := r.Load.Orders.Outcomes[load.OutcomeRefused] + r.Load.Failing.Outcomes[load.OutcomeRefused] + r.Load.Flood.Outcomes[load.OutcomeRefused]
-		otherCount := r.Load.Orders.CountMisses() + r.Load.Failing.CountMisses() + r.Load.Flood.CountMisses() - refusedCount
+		rejectedCount := r.Load.Orders.Outcomes[load.OutcomeRejected] + r.Load.Failing.Outcomes[load.OutcomeRejected] + r.Load.Flood.Outcomes[load.OutcomeRejected]
+		otherCount := r.Load.Orders.CountMisses() + r.Load.Failing.CountMisses() + r.Load.Flood.CountMisses() - rejectedCount
 		return otherCount == 0 && r.Load.Traffic.MissingRetryAfter == 0,
-			fmt.Sprintf("%d refused, %d without Retry-After, %d other misses", refusedCount, r.Load.Traffic.MissingRetryAfter, otherCount)
+			fmt.Sprintf("%d refused, %d without Retry-After, %d other misses", rejectedCount, r.Load.Traffic.MissingRetryAfter, otherCount)
 	}}
 }
 
@@ -172,7 +172,7 @@ func findPeakMemory(node *load.NodeUsage, start, end float64) (peak int64) {
 // requireTested fails if the history has no case of promise.
 func requireTested(promise check.Promise) criterion {
 	return criterion{name: fmt.Sprintf("the history tests %q", promise), evaluate: func(r *Result) (bool, string) {
-		index := slices.IndexFunc(r.Promises, func(verdict check.Verdict) bool { return verdict.Promise == promise })
+		index := slices.IndexFunc(r.Promises, func(verdict check.Result) bool { return verdict.Promise == promise })
 		if index < 0 {
 			return false, "the history was not checked"
 		}

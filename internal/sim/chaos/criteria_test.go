@@ -12,7 +12,7 @@ import (
 func newPassingResult() *Result {
 	result := &Result{
 		Faults:   []FaultResult{{Start: 10, End: 40}},
-		Promises: []check.Verdict{{Promise: check.Stored, Outcome: check.Passed}, {Promise: check.Outage, Outcome: check.Passed}},
+		Promises: []check.Result{{Promise: check.Stored, Outcome: check.Passed}, {Promise: check.Outage, Outcome: check.Passed}},
 		Load: &load.Report{
 			Summary: load.Summary{OfferedPerSecond: 100, WithinTarget: 1, P99: new(1.0)},
 			Orders:  load.Tally{Outcomes: map[load.Outcome]int64{load.OutcomeIssued: 1}},
@@ -32,7 +32,7 @@ func TestEachCriterionCanFail(t *testing.T) {
 	}
 	checkViolations(t, all, newPassingResult, map[string]func(*Result){
 		"every node recovers without an operator":   func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
-		"certificates are issued and none is wrong": func(r *Result) { r.Load.WrongAnswers = 1 },
+		"certificates are issued and none is wrong": func(r *Result) { r.Load.WrongResponses = 1 },
 		"no correct order fails permanently":        func(r *Result) { r.Load.Orders.Outcomes[load.OutcomeInvalid] = 1 },
 		"deliveries resume within 3s":               func(r *Result) { r.Load.LongestGapSeconds = 3.1 },
 		"99% of orders finish within 10s":           func(r *Result) { r.Load.Summary.WithinTarget = 0.989 },
@@ -59,7 +59,7 @@ func TestEachCriterionOfABacklogCanFail(t *testing.T) {
 		return result
 	}
 	checkViolations(t, Scenario{criteria: listScenarios()["mirror-backlog"].criteria}, newResult, map[string]func(*Result){
-		"no order is refused":                       func(r *Result) { r.Load.Traffic.Refusals = 1 },
+		"no order is refused":                       func(r *Result) { r.Load.Traffic.Rejections = 1 },
 		"the backlog is gone within 30s":            func(r *Result) { r.Load.Timeline[10].Orders.Latencies.AddLatency(time.Minute) },
 		"99% of the later orders finish within 10s": func(r *Result) { r.Load.Timeline[40].Orders.Late = 21 },
 		"certbot obtains its certificate":           func(r *Result) { r.Certbot[0].Error = "exit status 1" },
@@ -75,7 +75,7 @@ func checkViolations(t *testing.T, all Scenario, newResult func() *Result, chang
 		if all.Evaluate(result, true) == nil {
 			t.Errorf("%q did not fail", expected)
 		}
-		for _, verdict := range result.Verdicts {
+		for _, verdict := range result.Results {
 			if verdict.Passed == (verdict.Criterion == expected) {
 				t.Errorf("with a violation of %q, the verdict is %+v", expected, verdict)
 			}

@@ -47,7 +47,7 @@ func receiveByte(conn net.Conn, timeout time.Duration) error {
 	return err
 }
 
-func TestPartitionsHoldBytesInTheirDirection(t *testing.T) {
+func TestPartitionsDelayBytesInTheirDirection(t *testing.T) {
 	for kind, blocked := range map[string][2]bool{"partition": {true, true}, "block-outbound": {true, false}, "block-inbound": {false, true}} {
 		t.Run(kind, func(t *testing.T) {
 			i, a, b := connectNodes(t)

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
@@ -30,9 +30,9 @@ func (i *injection) partitionPairs() (func() error, error) {
 	return i.addLinkRule(linkRule{blocked: true, matches: func(from, to string) bool { return isPair(from, to) || isPair(to, from) }})
 }
 
-// sleepAndTimeHandover sleeps for duration. It returns after how many seconds another replica led the group of node,
+// sleepAndTimeLeadershipTransfer sleeps for duration. It returns after how many seconds another replica led the group of node,
 // or 0 if none did.
-func (c *cluster) sleepAndTimeHandover(ctx context.Context, node devcluster.Node, duration time.Duration) (seconds float64, err error) {
+func (c *cluster) sleepAndTimeLeadershipTransfer(ctx context.Context, node devcluster.Node, duration time.Duration) (seconds float64, err error) {
 	others := slices.DeleteFunc(slices.Clone(c.nodes), func(other devcluster.Node) bool {
 		return other.Group == "" || other.Group != node.Group || other.Name == node.Name
 	})
@@ -86,14 +86,14 @@ func writeImpairedLeaders(w *scriptWriter) {
 	}
 }
 
-func limitHandoverTime(limit time.Duration) criterion {
+func limitLeadershipTransferTime(limit time.Duration) criterion {
 	return criterion{fmt.Sprint("each impaired leader hands over within ", limit), true, func(r *Result) (bool, string) {
 		longest := 0.0
 		for _, fault := range r.Faults {
-			if fault.HandoverSeconds == 0 {
+			if fault.LeadershipTransferSeconds == 0 {
 				return false, fmt.Sprintf("%s led throughout %s", fault.Nodes[0], fault.Kind)
 			}
-			longest = max(longest, fault.HandoverSeconds)
+			longest = max(longest, fault.LeadershipTransferSeconds)
 		}
 		return len(r.Faults) > 0 && longest <= limit.Seconds(), fmt.Sprintf("slowest after %.1f s", longest)
 	}}

@@ -26,11 +26,11 @@ func (r *Result) WriteText(output io.Writer) error {
 	r.writeMemory(writer)
 	r.writeGreedyClients(writer)
 	fmt.Fprintln(writer)
-	for _, verdict := range r.Verdicts {
+	for _, verdict := range r.Results {
 		fmt.Fprintf(writer, "%s\t%s\t%s\n", map[bool]string{true: "PASS", false: "FAIL"}[verdict.Passed], verdict.Criterion, verdict.Measured)
 	}
 	fmt.Fprintln(writer)
-	return errors.Join(writer.Flush(), check.WriteVerdicts(output, r.Promises))
+	return errors.Join(writer.Flush(), check.WriteResults(output, r.Promises))
 }
 
 // writeGaps lists the longest delivery gap that each kind of fault overlapped, by the role of its first node.

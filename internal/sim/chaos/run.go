@@ -93,10 +93,10 @@ type Result struct {
 	// ShardOutageOrders has a meaning only in the scenario shard-outage.
 	ShardOutageOrders ShardOutageOrders `json:"shard_outage_orders"`
 	// Promises is the result of checking the history against the final logs.
-	Promises []check.Verdict `json:"promises"`
-	// Verdicts is set by Scenario.Evaluate.
-	Verdicts []Verdict    `json:"verdicts"`
-	Load     *load.Report `json:"load"`
+	Promises []check.Result `json:"promises"`
+	// Results is set by Scenario.Evaluate.
+	Results []CriterionResult `json:"verdicts"`
+	Load    *load.Report      `json:"load"`
 }
 
 // FaultResult is one injected fault. Times are in seconds from the start of the load.
@@ -108,8 +108,8 @@ type FaultResult struct {
 	Start     float64 `json:"start_seconds"`
 	End       float64 `json:"end_seconds"`
 	Recovered float64 `json:"recovered_seconds"`
-	// HandoverSeconds is the time from Start until another replica led the first node's group, or 0 if none did before End.
-	HandoverSeconds float64 `json:"handover_seconds,omitzero"`
+	// LeadershipTransferSeconds is the time from Start until another replica led the first node's group, or 0 if none did before End.
+	LeadershipTransferSeconds float64 `json:"handover_seconds,omitzero"`
 	// NewTermCount is the number of Raft terms that all groups began from the start of the fault's step until Recovered.
 	NewTermCount int `json:"new_term_count,omitzero"`
 }
@@ -352,7 +352,7 @@ func (r *runner) runFault(ctx context.Context, fault Fault, injection *injection
 		*result = FaultResult{Kind: fault.Kind, Nodes: fault.Targets}
 		return err
 	}
-	active.result.HandoverSeconds, err = r.sleepAndTimeHandover(ctx, injection.targets[0], fault.Duration)
+	active.result.LeadershipTransferSeconds, err = r.sleepAndTimeLeadershipTransfer(ctx, injection.targets[0], fault.Duration)
 	err = errors.Join(err, active.Repair())
 	*result = active.result
 	return err

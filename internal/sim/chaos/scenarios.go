@@ -55,10 +55,10 @@ func chooseVersion[T any](w *scriptWriter, full, short T) T {
 // meets a random point of a certification round.
 func (w *scriptWriter) addStep(format string, arguments ...any) {
 	fmt.Fprintf(w, format+"\n", arguments...)
-	fmt.Fprintln(w, "sleep", w.drawDuration(500*time.Millisecond, 1500*time.Millisecond))
+	fmt.Fprintln(w, "sleep", w.sampleDuration(500*time.Millisecond, 1500*time.Millisecond))
 }
 
-func (w *scriptWriter) drawDuration(minimum, maximum time.Duration) time.Duration {
+func (w *scriptWriter) sampleDuration(minimum, maximum time.Duration) time.Duration {
 	return (minimum + time.Duration(w.random.Int64N(int64(maximum-minimum)))).Round(time.Millisecond)
 }
 
@@ -75,10 +75,10 @@ func listScenarios() map[string]scenarioDefinition {
 	oneShard := []string{"--shards=1"}
 	// On a few cores, more processes would only lower the capacity.
 	smallest := []string{"--shards=1", "--frontends=1"}
-	overload := []criterion{requireGoodput(0.85), limitRequestTime(6 * time.Second), requireOnlyRefusals()}
+	overload := []criterion{requireGoodput(0.85), limitRequestTime(6 * time.Second), requireOnlyRejections()}
 	return addGreedyScenarios(addBacklogScenarios(map[string]scenarioDefinition{
 		"overload-connections": {
-			writeScript: writeNoFaults, devFlags: smallest, criteria: []criterion{requireGoodput(0.85), requirePromptRefusals()},
+			writeScript: writeNoFaults, devFlags: smallest, criteria: []criterion{requireGoodput(0.85), requirePromptRejections()},
 			changeWorkload: func(workload *load.Workload) { _ = workload.Clients.UnmarshalText([]byte(load.ClientNewConnection)) }, // It is a valid type.
 		},
 		"overload":                {writeScript: writeNoFaults, devFlags: smallest, criteria: overload},
@@ -86,7 +86,7 @@ func listScenarios() map[string]scenarioDefinition {
 		"overload-delayed-mirror": {writeScript: writeDelayedMirror, devFlags: smallest, criteria: append(slices.Clip(overload), requireFlatMemory())},
 		"leader-faults":           {writeScript: writeLeaderFaults, devFlags: oneShard, criteria: failover},
 		"impaired-leaders": {writeScript: writeImpairedLeaders, devFlags: oneShard, criteria: []criterion{
-			limitHandoverTime(5 * time.Second), limitDeliveryGap(5 * time.Second), requireLatencyTarget(), limitLeaderChanges(3),
+			limitLeadershipTransferTime(5 * time.Second), limitDeliveryGap(5 * time.Second), requireLatencyTarget(), limitLeaderChanges(3),
 		}},
 		"shard-outage": {writeScript: writeShardOutage, devFlags: []string{fmt.Sprint("--shards=", outageShardCount)}, criteria: []criterion{
 			requireLatencyTargetWithReachableAccounts(), limitRequestTime(6 * time.Second),
@@ -169,7 +169,7 @@ func writeLeaderFaults(w *scriptWriter) {
 
 func writeSequencerKills(w *scriptWriter) {
 	for range chooseVersion(w, 200, 5) {
-		w.addStep("kill sequencer:leader %v", w.drawDuration(0, 2*time.Second))
+		w.addStep("kill sequencer:leader %v", w.sampleDuration(0, 2*time.Second))
 	}
 }
 
@@ -245,14 +245,14 @@ func writeRandomFaults(w *scriptWriter) {
 			if w.Volumes {
 				restarts = append(restarts, "power-loss all", "power-loss mirror")
 			}
-			w.addStep("%s %v", restarts[w.random.IntN(len(restarts))], w.drawDuration(0, time.Second))
+			w.addStep("%s %v", restarts[w.random.IntN(len(restarts))], w.sampleDuration(0, time.Second))
 			continue
 		}
 		var faults []string
 		for _, role := range w.random.Perm(len(targetsByRole))[:1+w.random.IntN(3)] {
 			targets := targetsByRole[role]
 			faults = append(faults, fmt.Sprint(kinds[w.random.IntN(len(kinds))], " ", targets[w.random.IntN(len(targets))], " ",
-				w.drawDuration(0, chooseVersion(w, 8*time.Second, 4*time.Second))))
+				w.sampleDuration(0, chooseVersion(w, 8*time.Second, 4*time.Second))))
 		}
 		w.addStep("%s", strings.Join(faults, " & "))
 	}

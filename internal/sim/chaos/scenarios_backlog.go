@@ -20,7 +20,7 @@ func addBacklogScenarios(scenarios map[string]scenarioDefinition) map[string]sce
 				w.addStep("%s %v & %s frontend-1 0s after %v", fault, duration, certbotFault, duration/2)
 				fmt.Fprintln(w, "sleep", chooseVersion(w, "30s", "2s"))
 			},
-			criteria: []criterion{requireNoRefusal(), limitDrainTime(30 * time.Second), requireLatencyTargetAfterFault(), requireCertbotCertificate()},
+			criteria: []criterion{requireNoRejection(), limitDrainTime(30 * time.Second), requireLatencyTargetAfterFault(), requireCertbotCertificate()},
 			changeWorkload: func(workload *load.Workload) {
 				workload.OrderTimeout, workload.MaxInFlight = max(workload.OrderTimeout, backlogOrderTimeout), max(workload.MaxInFlight, backlogMaxInFlight)
 			},
@@ -31,12 +31,12 @@ func addBacklogScenarios(scenarios map[string]scenarioDefinition) map[string]sce
 	return scenarios
 }
 
-// requireNoRefusal also counts a refusal after which the order succeeded, because certbot exits at its first.
-func requireNoRefusal() criterion {
+// requireNoRejection also counts a refusal after which the order succeeded, because certbot exits at its first.
+func requireNoRejection() criterion {
 	return criterion{"no order is refused", true, func(r *Result) (bool, string) {
 		traffic, missCount := r.Load.Traffic, r.Load.Orders.CountMisses()
-		return traffic.Refusals+traffic.Resets+missCount == 0,
-			fmt.Sprintf("%d refused requests, %d reset connections, %d missed orders", traffic.Refusals, traffic.Resets, missCount)
+		return traffic.Rejections+traffic.Resets+missCount == 0,
+			fmt.Sprintf("%d refused requests, %d reset connections, %d missed orders", traffic.Rejections, traffic.Resets, missCount)
 	}}
 }
 
@@ -85,10 +85,10 @@ func requireLatencyTargetAfterFault() criterion {
 	}}
 }
 
-func requirePromptRefusals() criterion {
+func requirePromptRejections() criterion {
 	return criterion{"99% of the other clients get a 503 or a reset within 6s", true, func(r *Result) (bool, string) {
 		orders := r.Load.Orders
-		fraction := float64(orders.PromptRefusals) / float64(orders.CountMisses())
+		fraction := float64(orders.PromptRejections) / float64(orders.CountMisses())
 		return fraction >= 0.99, fmt.Sprintf("%.3f%% of %d", 100*fraction, orders.CountMisses())
 	}}
 }

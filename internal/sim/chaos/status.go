@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 )

@@ -29,7 +29,7 @@ func (p *partition) checkAccountOperation(operation *history.AccountOperation) {
 		return
 	}
 	account.deactivationRequested = account.deactivationRequested || operation.Action == history.ActionDeactivate
-	if call.Status != http.StatusOK && !isRefusal(call) {
+	if call.Status != http.StatusOK && !isRejection(call) {
 		return
 	}
 	showsDeactivation := call.Problem == "unauthorized" || operation.AccountStatus == "deactivated"
@@ -76,18 +76,18 @@ func (p *partition) checkAccountExists(number uint64, problem string) {
 
 // checkNonceProbe counts a probe as a case only if a replay of an accepted request was answered.
 func (p *partition) checkNonceProbe(probe *history.NonceProbe) {
-	acceptedCount, answeredCount := 0, 0
+	acceptedCount, responseCount := 0, 0
 	for _, attempt := range probe.Attempts {
 		if attempt.Status == http.StatusOK {
 			acceptedCount++
 		}
 		if attempt.Status != 0 {
-			answeredCount++
+			responseCount++
 		}
 	}
 	if acceptedCount > 1 {
 		p.summary.addCase(Nonces, fmt.Errorf("%s: nonce %016x was accepted %d times from %v", p.name, probe.Nonce, acceptedCount, probe.Attempts[0].Start))
-	} else if acceptedCount == 1 && answeredCount > 1 {
+	} else if acceptedCount == 1 && responseCount > 1 {
 		p.summary.addCase(Nonces, nil)
 	}
 }

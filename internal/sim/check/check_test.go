@@ -19,7 +19,7 @@ import (
 )
 
 // expectOutcome fails unless exactly the expected promises have outcome.
-func expectOutcome(t *testing.T, verdicts []Verdict, outcome Outcome, expected ...Promise) {
+func expectOutcome(t *testing.T, verdicts []Result, outcome Outcome, expected ...Promise) {
 	t.Helper()
 	for _, verdict := range verdicts {
 		if (verdict.Outcome == outcome) != slices.Contains(expected, verdict.Promise) {

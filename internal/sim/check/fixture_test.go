@@ -246,7 +246,7 @@ func (f *fixture) checkPartitions(partitions map[string][]history.Record) *Summa
 	return summary
 }
 
-func (f *fixture) runCheck() []Verdict {
+func (f *fixture) runCheck() []Result {
 	f.t.Helper()
 	clients := append(wrapOrders(append(f.orders, f.failedOrder, f.delayedOrder)...), f.clients...)
 	return f.checkPartitions(map[string][]history.Record{"clients-0": clients, "mirror-1": f.exchanges, history.FaultPartition: f.faults}).Evaluate(true)

@@ -126,8 +126,8 @@ func (p *partition) checkTiming(order *history.Order) {
 	p.summary.addCase(Latency, err)
 }
 
-// isRefusal reports whether the server denied a request, as opposed to not answering or asking for a retry.
-func isRefusal(call history.Call) bool {
+// isRejection reports whether the server denied a request, as opposed to not answering or asking for a retry.
+func isRejection(call history.Call) bool {
 	return call.Status/100 == 4 && call.Status != http.StatusTooManyRequests && call.Problem != "badNonce"
 }
 
@@ -137,7 +137,7 @@ func (p *partition) checkOrderRead(read *history.OrderRead) {
 	switch {
 	case state == nil:
 		err = fmt.Errorf("the history has no record of it")
-	case isRefusal(read.Call):
+	case isRejection(read.Call):
 		err = fmt.Errorf("status is %d %s", read.Call.Status, read.Call.Problem)
 	case read.OrderStatus == "":
 		return

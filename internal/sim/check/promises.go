@@ -74,8 +74,8 @@ const (
 	NotTested Outcome = "not tested"
 )
 
-// Verdict is the judgment of one promise.
-type Verdict struct {
+// Result is the judgment of one promise.
+type Result struct {
 	Promise     Promise `json:"promise"`
 	Description string  `json:"description"`
 	Outcome     Outcome `json:"outcome"`
@@ -84,7 +84,7 @@ type Verdict struct {
 }
 
 // FormatCounts says how much was checked.
-func (v Verdict) FormatCounts() string {
+func (v Result) FormatCounts() string {
 	if v.Violations == 0 {
 		return fmt.Sprintf("%d %s", v.Checked, v.Unit)
 	}
@@ -92,10 +92,10 @@ func (v Verdict) FormatCounts() string {
 }
 
 // Evaluate returns a verdict for each promise. complete says that the summary covers every client that the CA had.
-func (s *Summary) Evaluate(complete bool) []Verdict {
-	var verdicts []Verdict
+func (s *Summary) Evaluate(complete bool) []Result {
+	var verdicts []Result
 	for _, definition := range listDefinitions() {
-		verdict := Verdict{Promise: definition.promise, Description: definition.description, Unit: definition.unit}
+		verdict := Result{Promise: definition.promise, Description: definition.description, Unit: definition.unit}
 		switch {
 		case verdict.Promise == Stored:
 			verdict.Finding = s.evaluateStorage()
@@ -151,7 +151,7 @@ func (s *Summary) evaluateLeafCounts() (finding Finding) {
 }
 
 // JoinFailures returns an error that names each failed promise, or nil.
-func JoinFailures(verdicts []Verdict) (err error) {
+func JoinFailures(verdicts []Result) (err error) {
 	for _, verdict := range verdicts {
 		if verdict.Outcome == Failed {
 			err = errors.Join(err, fmt.Errorf("failed: %s", verdict.Description))
@@ -160,8 +160,8 @@ func JoinFailures(verdicts []Verdict) (err error) {
 	return err
 }
 
-// WriteVerdicts prints a table of verdicts, followed by examples of the failures.
-func WriteVerdicts(output io.Writer, verdicts []Verdict) error {
+// WriteResults prints a table of verdicts, followed by examples of the failures.
+func WriteResults(output io.Writer, verdicts []Result) error {
 	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, verdict := range verdicts {
 		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", verdict.Outcome, verdict.Promise, verdict.Description, verdict.FormatCounts())

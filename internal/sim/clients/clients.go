@@ -125,8 +125,8 @@ type outcome struct {
 	beforeRefresh, afterRefresh bool
 }
 
-// errWrongAnswer marks a failure that is not one of the network or of overload.
-var errWrongAnswer = errors.New("wrong answer")
+// errWrongResponse marks a failure that is not one of the network or of overload.
+var errWrongResponse = errors.New("wrong answer")
 
 func (s *simulation) runClient(ctx context.Context) (result outcome, err error) {
 	p := s.population
@@ -136,17 +136,17 @@ func (s *simulation) runClient(ctx context.Context) (result outcome, err error) 
 	}
 	snapshot, err := s.readers[rand.IntN(len(s.readers))].UpdateSnapshot(ctx, p.policy, client.snapshot, p.options)
 	if errors.Is(err, logclient.ErrFork) || errors.Is(err, logclient.ErrCorrupt) || errors.Is(err, verify.ErrUntrusted) {
-		return result, fmt.Errorf("%w: %w", errWrongAnswer, err)
+		return result, fmt.Errorf("%w: %w", errWrongResponse, err)
 	}
 	if err != nil {
 		return result, err
 	}
 	if !slices.Equal(snapshot.Subtrees, p.current.Subtrees) {
-		return result, fmt.Errorf("%w: a refresh from size %d gave other subtrees than a new snapshot", errWrongAnswer, client.snapshot.Logs[0].Size)
+		return result, fmt.Errorf("%w: a refresh from size %d gave other subtrees than a new snapshot", errWrongResponse, client.snapshot.Logs[0].Size)
 	}
 	verifier, err := p.policy.NewVerifier(snapshot)
 	if err != nil {
-		return result, fmt.Errorf("%w: %w", errWrongAnswer, err)
+		return result, fmt.Errorf("%w: %w", errWrongResponse, err)
 	}
 	result.afterRefresh, err = verifySite(verifier, site)
 	return result, err
@@ -155,7 +155,7 @@ func (s *simulation) runClient(ctx context.Context) (result outcome, err error) 
 func verifySite(verifier *verify.Verifier, site *site) (isLandmarkRelative bool, err error) {
 	certificate := site.selectCertificate(verifier)
 	if _, err := verifier.Verify(certificate, verify.Options{}); err != nil {
-		return false, fmt.Errorf("%w: %w", errWrongAnswer, err)
+		return false, fmt.Errorf("%w: %w", errWrongResponse, err)
 	}
 	return len(certificate) < len(site.standalone), nil
 }

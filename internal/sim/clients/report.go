@@ -17,10 +17,10 @@ type Report struct {
 	LandmarkCount int    `json:"landmark_count"`
 
 	RefreshCount int64 `json:"refresh_count"`
-	// FailureCount includes WrongAnswerCount. FirstError is the first wrong answer, or else the first failure.
-	FailureCount     int64  `json:"failure_count"`
-	WrongAnswerCount int64  `json:"wrong_answer_count"`
-	FirstError       string `json:"first_error,omitempty"`
+	// FailureCount includes WrongResponseCount. FirstError is the first wrong answer, or else the first failure.
+	FailureCount       int64  `json:"failure_count"`
+	WrongResponseCount int64  `json:"wrong_answer_count"`
+	FirstError         string `json:"first_error,omitempty"`
 	// These count the clients that verified the landmark-relative form and not the standalone one.
 	LandmarkRelativeBefore int64 `json:"landmark_relative_before_refresh"`
 	LandmarkRelativeAfter  int64 `json:"landmark_relative_after_refresh"`
@@ -42,12 +42,12 @@ type Report struct {
 
 func (r *Report) addOutcome(result outcome, err error, latency time.Duration) {
 	if err != nil {
-		isWrong := errors.Is(err, errWrongAnswer)
-		if r.FailureCount == 0 || (isWrong && r.WrongAnswerCount == 0) {
+		isWrong := errors.Is(err, errWrongResponse)
+		if r.FailureCount == 0 || (isWrong && r.WrongResponseCount == 0) {
 			r.FirstError = err.Error()
 		}
 		if r.FailureCount++; isWrong {
-			r.WrongAnswerCount++
+			r.WrongResponseCount++
 		}
 		return
 	}
@@ -82,7 +82,7 @@ Rate:       %.0f refreshes/s, %.0f per second of reader CPU time
 Refresh:    %.1f requests, %.0f bytes
 Latency:    p50 %s, p99 %s
 Small form: %d clients before their refresh, %d after
-`, r.TreeSize, r.LandmarkCount, r.RefreshCount, r.Seconds, r.FailureCount, r.WrongAnswerCount,
+`, r.TreeSize, r.LandmarkCount, r.RefreshCount, r.Seconds, r.FailureCount, r.WrongResponseCount,
 		r.RefreshesPerSecond, r.RefreshesPerReaderCoreSecond, r.RequestsPerRefresh, r.BytesPerRefresh,
 		load.FormatLatency(r.P50Seconds), load.FormatLatency(r.P99Seconds), r.LandmarkRelativeBefore, r.LandmarkRelativeAfter)
 	return err

@@ -115,8 +115,8 @@ func (c *connection) post(ctx context.Context, account *acmeclient.Account, url 
 	return err
 }
 
-// drawOrderRequest returns a request for nameCount new names below domain.
-func drawOrderRequest(domain string, nameCount int) (request acme.OrderRequest) {
+// sampleOrderRequest returns a request for nameCount new names below domain.
+func sampleOrderRequest(domain string, nameCount int) (request acme.OrderRequest) {
 	label := strings.ToLower(rand.Text())
 	for index := range nameCount {
 		request.Identifiers = append(request.Identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: fmt.Sprintf("%s%d.%s", label, index, domain)})
@@ -126,7 +126,7 @@ func drawOrderRequest(domain string, nameCount int) (request acme.OrderRequest) 
 
 func (c *connection) createOrder(ctx context.Context, domain string, nameCount int) (order *acmeclient.Order, err error) {
 	err = repeatUntilAccepted(func() error {
-		order, err = c.acme.CreateOrder(ctx, c.getAccount(), drawOrderRequest(domain, nameCount))
+		order, err = c.acme.CreateOrder(ctx, c.getAccount(), sampleOrderRequest(domain, nameCount))
 		return err
 	})
 	return order, err
@@ -169,7 +169,7 @@ func pollOrder(ctx context.Context, c *connection) error {
 }
 
 func orderWithUnknownAccounts(ctx context.Context, c *connection) error {
-	account, request := *c.getAccount(), drawOrderRequest("unknown.test", 1)
+	account, request := *c.getAccount(), sampleOrderRequest("unknown.test", 1)
 	prefix := account.URL[:strings.LastIndexByte(account.URL, '/')+1]
 	return repeatCall(func() error {
 		account.URL = prefix + shardapi.NewAccountID(0).String()
@@ -216,7 +216,7 @@ func validateHangingSites(ctx context.Context, c *connection) error {
 	results := make(chan error)
 	for _, url := range order.Authorizations {
 		client := &acmeclient.Client{Transport: acmeclient.HTTPTransport{RoundTripper: transport, Timeout: time.Minute}, Directory: c.directory, Retry: true}
-		go func() { results <- c.answerChallenge(ctx, client, url, acme.ChallengeHTTP01) }()
+		go func() { results <- c.respondToChallenge(ctx, client, url, acme.ChallengeHTTP01) }()
 	}
 	for range order.Authorizations {
 		if result := <-results; result != nil {
@@ -226,7 +226,7 @@ func validateHangingSites(ctx context.Context, c *connection) error {
 	return err
 }
 
-func (c *connection) answerChallenge(ctx context.Context, client *acmeclient.Client, authorizationURL string, challengeType acme.ChallengeType) error {
+func (c *connection) respondToChallenge(ctx context.Context, client *acmeclient.Client, authorizationURL string, challengeType acme.ChallengeType) error {
 	var authorization acme.Authorization
 	if _, err := client.Post(ctx, c.getAccount(), authorizationURL, nil, &authorization); err != nil {
 		return err

@@ -78,7 +78,9 @@ func failValidations(ctx context.Context, c *connection) error {
 	return repeatCall(func() error {
 		order, err := c.createOrder(ctx, strings.Repeat("a.", 50)+"failing.test", maxNameCount)
 		for index := 0; err == nil && index < len(order.Authorizations); index++ {
-			err = repeatUntilAccepted(func() error { return c.answerChallenge(ctx, &c.acme, order.Authorizations[index], acme.ChallengeDNS01) })
+			err = repeatUntilAccepted(func() error {
+				return c.respondToChallenge(ctx, &c.acme, order.Authorizations[index], acme.ChallengeDNS01)
+			})
 		}
 		return err
 	})

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestInvalidConfigurationIsRefused(t *testing.T) {
+func TestInvalidConfigurationIsRejected(t *testing.T) {
 	for expected, change := range map[string]func(*Config){
 		"expected a loopback address": func(c *Config) { c.Server = netip.AddrPort{} },
 		"expected one on 127.0.0.1":   func(c *Config) { c.DNSControlURL = "file:///records" },

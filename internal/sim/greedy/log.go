@@ -26,20 +26,20 @@ func fetchCheckpoint(ctx context.Context, c *connection) error {
 	return err
 }
 
-// drawPartialBundleURL returns a nearly full bundle, which a server has to encode and compress.
-func (c *client) drawPartialBundleURL() string {
+// samplePartialBundleURL returns a nearly full bundle, which a server has to encode and compress.
+func (c *client) samplePartialBundleURL() string {
 	tile := mtc.Tile{Level: mtc.EntriesLevel, Index: rand.Uint64N(c.checkpoint.Size / mtc.TileWidth), Width: mtc.TileWidth - 1 - rand.IntN(32)}
 	return c.URL + tile.Path()
 }
 
 func fetchPartialBundles(ctx context.Context, c *connection) error {
-	return c.repeatGet(ctx, c.drawPartialBundleURL)
+	return c.repeatGet(ctx, c.samplePartialBundleURL)
 }
 
 func requestBundlesWithoutReading(_ context.Context, c *connection) error {
 	return c.repeatSend(1, func() []byte {
 		// Without compression, each response holds more memory.
-		return bytes.Replace(c.encodeHead(http.MethodGet, c.drawPartialBundleURL(), 0), []byte("gzip"), []byte("identity"), 1)
+		return bytes.Replace(c.encodeHead(http.MethodGet, c.samplePartialBundleURL(), 0), []byte("gzip"), []byte("identity"), 1)
 	})
 }
 

@@ -14,8 +14,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
-	acmefrontend "heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	acmefrontend "heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
 )

@@ -70,7 +70,7 @@ func newCertificateChecker(config *Config) (*certificateChecker, error) {
 // acceptCertificate verifies the response body of order's certificate URL, and notes it for the history.
 func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 	if g.checker.standalone == nil {
-		return wrapWrongAnswer(order, checkContents(order, body))
+		return wrapWrongResponse(order, checkContents(order, body))
 	}
 	result, err := verifyCertificate(g.checker.standalone, body)
 	if err == nil {
@@ -78,7 +78,7 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 	}
 	if err != nil {
 		g.recordRejection(body, false)
-		return wrapWrongAnswer(order, err)
+		return wrapWrongResponse(order, err)
 	}
 	order.issued = describeCertificate(order, result.Certificate)
 	record := &order.record
@@ -125,11 +125,11 @@ func (g *Generator) recordRejection(body []byte, isLandmarkRelative bool) {
 	}
 }
 
-func wrapWrongAnswer(order *plannedOrder, err error) error {
+func wrapWrongResponse(order *plannedOrder, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: certificate of %s: %w", errWrongAnswer, order.state.URL, err)
+	return fmt.Errorf("%w: certificate of %s: %w", errWrongResponse, order.state.URL, err)
 }
 
 // verifyCertificate verifies the first PEM block of body.

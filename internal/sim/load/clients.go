@@ -138,7 +138,7 @@ func (g *Generator) authorizeOrder(ctx context.Context, s *subscriber, order *pl
 		}
 	}
 	if s.profile.firstRereadPause+s.profile.eachRereadPause > 0 {
-		return s.answerAllThenPoll(ctx, order, authorizations, solver)
+		return s.respondToAllThenPoll(ctx, order, authorizations, solver)
 	}
 	for _, authorization := range authorizations {
 		if err := s.CompleteAuthorization(ctx, order.account, authorization, solver); err != nil {
@@ -158,7 +158,7 @@ func (g *Generator) authorizeConcurrently(ctx context.Context, s *subscriber, or
 	}
 	urls := order.state.Authorizations
 	if len(urls) == 0 {
-		return fmt.Errorf("%w: pending order %s has no authorization", errWrongAnswer, order.state.URL)
+		return fmt.Errorf("%w: pending order %s has no authorization", errWrongResponse, order.state.URL)
 	}
 	errs := make([]error, len(urls))
 	var group sync.WaitGroup
@@ -182,9 +182,9 @@ func (g *Generator) authorizeConcurrently(ctx context.Context, s *subscriber, or
 	return cmp.Or(errs...)
 }
 
-func (s *subscriber) answerAllThenPoll(ctx context.Context, order *plannedOrder, authorizations []*acmeclient.Authorization, solver acmeclient.Solver) error {
+func (s *subscriber) respondToAllThenPoll(ctx context.Context, order *plannedOrder, authorizations []*acmeclient.Authorization, solver acmeclient.Solver) error {
 	for _, authorization := range authorizations {
-		cleanUp, err := s.AnswerChallenge(ctx, order.account, authorization, solver)
+		cleanUp, err := s.RespondToChallenge(ctx, order.account, authorization, solver)
 		defer cleanUp()
 		if err != nil {
 			return err
@@ -219,5 +219,5 @@ func (s *subscriber) finalizeOrder(ctx context.Context, order *plannedOrder, csr
 	if _, err := s.Post(ctx, order.account, order.state.URL, nil, &order.state.Order); err != nil || order.state.Status == acme.StatusValid {
 		return err
 	}
-	return fmt.Errorf("%w: order %s was valid, and is now %s", errWrongAnswer, order.state.URL, order.state.Status)
+	return fmt.Errorf("%w: order %s was valid, and is now %s", errWrongResponse, order.state.URL, order.state.Status)
 }

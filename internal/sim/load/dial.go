@@ -53,8 +53,8 @@ func DialFrom(ctx context.Context, source netip.Addr, address string) (net.Conn,
 	return conn, nil
 }
 
-// drawAddress returns a random address of an IPv4 prefix, or the zero value for the zero prefix.
-func drawAddress(prefix netip.Prefix) netip.Addr {
+// sampleAddress returns a random address of an IPv4 prefix, or the zero value for the zero prefix.
+func sampleAddress(prefix netip.Prefix) netip.Addr {
 	if !prefix.IsValid() {
 		return netip.Addr{}
 	}

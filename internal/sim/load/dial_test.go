@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestLackOfPortsLimitsTheRateOfDials(t *testing.T) {
+func TestPortExhaustionLimitsTheRateOfDials(t *testing.T) {
 	var guard portGuard
 	now := time.Unix(1e9, 0)
 	countDials := func(result error) (dialCount int) {

@@ -210,7 +210,7 @@ func (t *endpointTimer) verifyStandalone(sample *endpointSample) (*verify.Result
 		}
 		err = fmt.Errorf("the serial number is %s, expected %s", result.Serial.Describe(), sample.serial.Describe())
 	}
-	return nil, fmt.Errorf("%w: %s: %w", errWrongAnswer, sample.urls.Certificate, err)
+	return nil, fmt.Errorf("%w: %s: %w", errWrongResponse, sample.urls.Certificate, err)
 }
 
 // timeDownloads verifies the certificates after each measurement, and returns one of them.
@@ -237,7 +237,7 @@ func (t *endpointTimer) timeDownloads(ctx context.Context) (certificate *verify.
 		var relative *verify.Result
 		t.report.landmarkCount++
 		if relative, err = t.checker.landmarks.verifyCertificate(ctx, sample.landmarkRelative); err == nil && (relative.Serial != sample.serial || !relative.LandmarkRelative) {
-			err = fmt.Errorf("%w: %s is not the landmark-relative form of %s", errWrongAnswer, sample.urls.LandmarkCertificate, sample.serial.Describe())
+			err = fmt.Errorf("%w: %s is not the landmark-relative form of %s", errWrongResponse, sample.urls.LandmarkCertificate, sample.serial.Describe())
 		}
 	}
 	return certificate, err
@@ -245,11 +245,11 @@ func (t *endpointTimer) timeDownloads(ctx context.Context) (certificate *verify.
 
 // timeSerialEndpoints asks for random entries in the log of certificate.
 func (t *endpointTimer) timeSerialEndpoints(ctx context.Context, certificate *verify.Result, fetchEvidence EvidenceFetcher) error {
-	drawSerial := func() mtc.Serial {
+	sampleSerial := func() mtc.Serial {
 		return mtc.NewSerial(certificate.Serial.LogNumber(), rand.Uint64N(t.report.logSize))
 	}
 	fetchRenewalInfo := func(ctx context.Context, s *subscriber, _ int) error {
-		_, err := s.fetchRenewalWindow(ctx, acmeclient.FormatCertificateID(certificate.Certificate.AuthorityKeyId, new(big.Int).SetUint64(uint64(drawSerial()))))
+		_, err := s.fetchRenewalWindow(ctx, acmeclient.FormatCertificateID(certificate.Certificate.AuthorityKeyId, new(big.Int).SetUint64(uint64(sampleSerial()))))
 		return err
 	}
 	count, rate := cmp.Or(t.workload.RenewalInfoSamples, t.workload.Samples), cmp.Or(t.workload.RenewalInfoRate, t.workload.Rate)
@@ -261,7 +261,7 @@ func (t *endpointTimer) timeSerialEndpoints(ctx context.Context, certificate *ve
 		return err
 	}
 	return t.timeEndpoint(ctx, "evidence", t.workload.Samples, t.workload.Rate, func(ctx context.Context, _ *subscriber, _ int) error {
-		return fetchEvidence(ctx, drawSerial())
+		return fetchEvidence(ctx, sampleSerial())
 	})
 }
 
@@ -272,13 +272,13 @@ func (t *endpointTimer) timeOrderLists(ctx context.Context) error {
 		if _, err := s.Post(ctx, sample.account, sample.urls.Order, nil, &order); err != nil || order.Status == acme.StatusValid && order.Certificate == sample.urls.Certificate {
 			return err
 		}
-		return fmt.Errorf("%w: order %s is %s with the certificate %q", errWrongAnswer, sample.urls.Order, order.Status, order.Certificate)
+		return fmt.Errorf("%w: order %s is %s with the certificate %q", errWrongResponse, sample.urls.Order, order.Status, order.Certificate)
 	})
 	fetchList := func(ctx context.Context, s *subscriber, sample *endpointSample) error {
 		var list acme.OrderList
 		response, err := s.Post(ctx, sample.account, sample.urls.OrderList, nil, &list)
 		if err == nil && !slices.Contains(list.Orders, sample.urls.Order) && !hasNextPage(response) {
-			err = fmt.Errorf("%w: %s has %d orders and no further page, and lacks %s", errWrongAnswer, sample.urls.OrderList, len(list.Orders), sample.urls.Order)
+			err = fmt.Errorf("%w: %s has %d orders and no further page, and lacks %s", errWrongResponse, sample.urls.OrderList, len(list.Orders), sample.urls.Order)
 		}
 		return err
 	}
@@ -334,7 +334,7 @@ func (t *endpointTimer) timeAccountEndpoints(ctx context.Context) error {
 			if _, err := s.Post(ctx, accounts[index], accounts[index].URL, request, &updated); err != nil || slices.Equal(updated.Contact, request.Contact) {
 				return err
 			}
-			return fmt.Errorf("%w: contact is %q, expected %q", errWrongAnswer, updated.Contact, request.Contact)
+			return fmt.Errorf("%w: contact is %q, expected %q", errWrongResponse, updated.Contact, request.Contact)
 		})
 	}
 	if err != nil {

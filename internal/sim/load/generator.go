@@ -305,7 +305,7 @@ func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float
 func (g *Generator) planArrival(random *rand.Rand, accounts *rand.Zipf, elapsed time.Duration) *plannedOrder {
 	account, defect := uint32(accounts.Uint64()), defectNone
 	if draw := random.Float64(); draw < g.config.FailFraction {
-		defect = defectWrongAnswer
+		defect = defectWrongResponse
 	} else if draw < g.config.FailFraction+g.config.HangFraction {
 		defect = defectHang
 	}
@@ -317,8 +317,8 @@ func (g *Generator) planArrival(random *rand.Rand, accounts *rand.Zipf, elapsed 
 		g.reuseCount++
 		return order
 	}
-	order.usesDNS01 = defect != defectHang && drawBoolean(random, g.config.DNS01Fraction)
-	isRenewal := defect == defectNone && drawBoolean(random, g.config.RenewalFraction)
+	order.usesDNS01 = defect != defectHang && sampleBoolean(random, g.config.DNS01Fraction)
+	isRenewal := defect == defectNone && sampleBoolean(random, g.config.RenewalFraction)
 	if g.config.RenewAfter > 0 {
 		isRenewal, order.willBeRenewed = defect == defectNone && elapsed >= g.config.RenewAfter, elapsed < g.config.RenewAfter
 	}
@@ -326,8 +326,8 @@ func (g *Generator) planArrival(random *rand.Rand, accounts *rand.Zipf, elapsed 
 	return order
 }
 
-// drawBoolean leaves random alone if probability is 0, so that an unused flag does not change a seed's arrivals.
-func drawBoolean(random *rand.Rand, probability float64) bool {
+// sampleBoolean leaves random alone if probability is 0, so that an unused flag does not change a seed's arrivals.
+func sampleBoolean(random *rand.Rand, probability float64) bool {
 	return probability > 0 && random.Float64() < probability
 }
 

@@ -117,21 +117,21 @@ func TestMixedLoad(t *testing.T) {
 	}
 }
 
-func TestRefusalIsMissUnlessClientsRetry(t *testing.T) {
+func TestRejectionIsMissUnlessClientsRetry(t *testing.T) {
 	var orderCount atomic.Int64
-	refuseSomeOrders := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+	rejectSomeOrders := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if strings.Contains(request.URL.Path, "order-plz") && orderCount.Add(1)%3 == 0 {
 			http.Error(writer, "overloaded", http.StatusServiceUnavailable)
 			return
 		}
 		next.ServeHTTP(writer, request)
 	}
-	report := runLoad(t, newConfig(t, "", refuseSomeOrders))
-	expectOutcomes(t, report.Orders, OutcomeIssued, OutcomeRefused)
+	report := runLoad(t, newConfig(t, "", rejectSomeOrders))
+	expectOutcomes(t, report.Orders, OutcomeIssued, OutcomeRejected)
 	if report.Summary.P99 != nil {
 		t.Errorf("p99 is %v s although a third of the orders were refused", *report.Summary.P99)
 	}
-	expectOutcomes(t, runLoad(t, newConfig(t, "--retry", refuseSomeOrders)).Orders, OutcomeIssued)
+	expectOutcomes(t, runLoad(t, newConfig(t, "--retry", rejectSomeOrders)).Orders, OutcomeIssued)
 }
 
 func TestArrivalsDoNotWaitForServer(t *testing.T) {
@@ -153,7 +153,7 @@ func TestArrivalsDoNotWaitForServer(t *testing.T) {
 	}
 }
 
-func TestWrongAnswersAreDetected(t *testing.T) {
+func TestWrongResponsesAreDetected(t *testing.T) {
 	t.Run("certificate of another order", func(t *testing.T) {
 		var first atomic.Pointer[[]byte]
 		report := runLoad(t, newConfig(t, "", func(writer http.ResponseWriter, request *http.Request, next http.Handler) {

@@ -160,9 +160,9 @@ func (c *http2Connection) exchangeMessages(stream *http2Stream, request acmeclie
 	}
 	c.mutex.Lock()
 	c.finishStream(id, os.ErrDeadlineExceeded)
-	isSilent := c.lastRead.Before(start) && time.Since(start) >= c.requestTimeout
+	isUnresponsive := c.lastRead.Before(start) && time.Since(start) >= c.requestTimeout
 	c.mutex.Unlock()
-	if isSilent {
+	if isUnresponsive {
 		c.fail(os.ErrDeadlineExceeded)
 	} else {
 		c.writeFrames(func() error { return c.framer.WriteRSTStream(id, http2.ErrCodeCancel) })

@@ -48,7 +48,7 @@ func (c *http2Connection) serveConnection(conn *tls.Conn) error {
 			c.mutex.Lock()
 			err = reader.applyFrame(frame)
 			c.mutex.Unlock()
-			reader.answerFrame(frame)
+			reader.respondToFrame(frame)
 		}
 	}
 	return err
@@ -139,8 +139,8 @@ func (r *http2Reader) addField(field hpack.HeaderField) {
 	}
 }
 
-// answerFrame writes what frame calls for.
-func (r *http2Reader) answerFrame(frame http2.Frame) {
+// respondToFrame writes what frame calls for.
+func (r *http2Reader) respondToFrame(frame http2.Frame) {
 	switch frame := frame.(type) {
 	case *http2.DataFrame:
 		if r.unacknowledgedSum += frame.Length; r.unacknowledgedSum > connectionWindowSize/2 {

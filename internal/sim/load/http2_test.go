@@ -84,7 +84,7 @@ func TestHTTP2StreamsShareOneConnection(t *testing.T) {
 	}
 }
 
-func TestUntrustedServerIsRefused(t *testing.T) {
+func TestUntrustedServerIsRejected(t *testing.T) {
 	server, config := startEchoServer(t)
 	config.TLSRoot = ""
 	pool := testutil.Must(newSubscriberPool(config))

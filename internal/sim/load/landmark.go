@@ -37,7 +37,7 @@ func (l *landmarkVerifier) verifyCertificate(ctx context.Context, body []byte) (
 		result, err := verifyCertificate(verifier, body)
 		if !errors.Is(err, verify.ErrUnknownLandmark) {
 			if err != nil {
-				err = fmt.Errorf("%w: %w", errWrongAnswer, err)
+				err = fmt.Errorf("%w: %w", errWrongResponse, err)
 			}
 			return result, err
 		}
@@ -149,9 +149,9 @@ func (g *Generator) fetchLandmarkCertificate(fetch *landmarkFetch) (time.Duratio
 	result, err := g.checker.landmarks.verifyCertificate(ctx, download.PEM)
 	// An equal leaf hash implies equal names, key and validity period.
 	if err == nil && (!result.LandmarkRelative || uint64(result.Serial) != fetch.serial || !bytes.HasPrefix(result.LeafHash[:], fetch.leafHash)) {
-		err = fmt.Errorf("%w: not the landmark-relative form of serial %#x", errWrongAnswer, fetch.serial)
+		err = fmt.Errorf("%w: not the landmark-relative form of serial %#x", errWrongResponse, fetch.serial)
 	}
-	if errors.Is(err, errWrongAnswer) {
+	if errors.Is(err, errWrongResponse) {
 		g.recordRejection(download.PEM, true)
 	}
 	if err != nil {

@@ -66,7 +66,7 @@ func (g *Generator) runOrder(ctx context.Context, order *plannedOrder) {
 func (g *Generator) performOrder(ctx context.Context, order *plannedOrder, retry bool, count func(error)) error {
 	timeout := g.config.OrderTimeout
 	if order.site.defect == defectHang {
-		timeout += hangVerdictTime
+		timeout += hangResultTime
 	}
 	orderCtx, cancel := context.WithDeadline(ctx, order.scheduled.Add(timeout))
 	defer cancel()
@@ -101,7 +101,7 @@ func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order 
 		return err
 	}
 	if order.site.mustFail() {
-		return fmt.Errorf("%w: order %s is authorized despite a wrong challenge response", errWrongAnswer, order.state.URL)
+		return fmt.Errorf("%w: order %s is authorized despite a wrong challenge response", errWrongResponse, order.state.URL)
 	}
 	var csr []byte
 	if strings.HasPrefix(string(order.keyType), "mldsa") {
@@ -209,7 +209,7 @@ func describeError(err error) (status int, problemType string) {
 		status, problem = http.StatusOK, invalid.Problem
 	} else if isProblem {
 		status = problem.Status
-	} else if err == nil || errors.Is(err, errWrongAnswer) {
+	} else if err == nil || errors.Is(err, errWrongResponse) {
 		status = http.StatusOK
 	}
 	if problem != nil {

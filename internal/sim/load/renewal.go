@@ -30,13 +30,13 @@ func describeCertificate(order *plannedOrder, certificate *x509.Certificate) iss
 func (s *subscriber) fetchRenewalWindow(ctx context.Context, certificateID string) (time.Time, error) {
 	info, err := s.FetchRenewalInfo(ctx, certificateID)
 	if problem, isProblem := errors.AsType[*acme.Problem](err); isProblem && problem.Status == http.StatusNotFound {
-		return time.Time{}, fmt.Errorf("%w: %w", errWrongAnswer, err)
+		return time.Time{}, fmt.Errorf("%w: %w", errWrongResponse, err)
 	} else if err != nil {
 		return time.Time{}, err
 	}
 	window := info.SuggestedWindow
 	if !window.Start.Before(window.End) {
-		return time.Time{}, fmt.Errorf("%w: the renewal window of %s is %v to %v", errWrongAnswer, certificateID, window.Start, window.End)
+		return time.Time{}, fmt.Errorf("%w: the renewal window of %s is %v to %v", errWrongResponse, certificateID, window.Start, window.End)
 	}
 	return window.End, nil
 }
@@ -48,7 +48,7 @@ func (g *Generator) checkRenewalInfo(ctx context.Context, s *subscriber, certifi
 	end, err := s.fetchRenewalWindow(ctx, certificate.id)
 	s.Retry = retry
 	if err == nil && end.Unix() > certificate.notAfter {
-		err = fmt.Errorf("%w: the renewal window of %s ends at %v, after the certificate", errWrongAnswer, certificate.id, end)
+		err = fmt.Errorf("%w: the renewal window of %s ends at %v, after the certificate", errWrongResponse, certificate.id, end)
 	}
 	g.statistics.recordRequest(&g.statistics.report.RenewalInfo, start, err)
 }
@@ -63,9 +63,9 @@ func (g *Generator) createRenewalOrder(ctx context.Context, s *subscriber, order
 	case hasProblemType(err, acme.AlreadyReplaced) && s.mayHaveRepeated:
 		order.state, err = s.CreateOrder(ctx, order.account, makeOrderRequest(order.names))
 	case hasProblemType(err, acme.AlreadyReplaced):
-		err = fmt.Errorf("%w: first order that replaces %s: %w", errWrongAnswer, request.Replaces, err)
+		err = fmt.Errorf("%w: first order that replaces %s: %w", errWrongResponse, request.Replaces, err)
 	case err == nil && order.state.Replaces != request.Replaces:
-		err = fmt.Errorf("%w: order %s replaces %q, expected %q", errWrongAnswer, order.state.URL, order.state.Replaces, request.Replaces)
+		err = fmt.Errorf("%w: order %s replaces %q, expected %q", errWrongResponse, order.state.URL, order.state.Replaces, request.Replaces)
 	}
 	return err
 }

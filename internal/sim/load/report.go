@@ -50,8 +50,8 @@ type Report struct {
 	ReusedAuthorizations int64 `json:"reused_authorizations"`
 	// Landmarks are the fetches of landmark-relative certificates, timed from the standalone one.
 	Landmarks Tally `json:"landmarks"`
-	// WrongAnswers counts OutcomeWrong over the whole run, warm-up and landmarks included.
-	WrongAnswers int64 `json:"wrong_answers"`
+	// WrongResponses counts OutcomeWrong over the whole run, warm-up and landmarks included.
+	WrongResponses int64 `json:"wrong_answers"`
 	// Examples holds the first error of each outcome.
 	Examples map[Outcome]string `json:"examples,omitempty"`
 	// A merged report has the gaps of the generator whose longest gap is longest.
@@ -78,11 +78,11 @@ type Traffic struct {
 	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest answered one.
 	RequestTimeouts       int64   `json:"request_timeouts"`
 	LongestRequestSeconds float64 `json:"longest_request_seconds"`
-	// Refusals counts the responses with status 429 or 503, other than to a GET or a probe, and Resets the connections that the
+	// Rejections counts the responses with status 429 or 503, other than to a GET or a probe, and Resets the connections that the
 	// server reset before the end of their handshake. Both include those after which the order succeeded.
-	Refusals     int64  `json:"refusals"`
-	Resets       int64  `json:"resets"`
-	FirstRefusal string `json:"first_refusal,omitempty"`
+	Rejections     int64  `json:"refusals"`
+	Resets         int64  `json:"resets"`
+	FirstRejection string `json:"first_refusal,omitempty"`
 	// MissingRetryAfter counts the responses with status 429 or 503 that lack Retry-After.
 	MissingRetryAfter int64 `json:"missing_retry_after"`
 }
@@ -232,7 +232,7 @@ func (r *Report) addReport(other *Report) {
 	r.Unprepared += other.Unprepared
 	r.Landmarks.addTally(other.Landmarks)
 	r.ReusedAuthorizations += other.ReusedAuthorizations
-	r.WrongAnswers += other.WrongAnswers
+	r.WrongResponses += other.WrongResponses
 	maps.Copy(r.Examples, other.Examples)
 	if other.LongestGapSeconds > r.LongestGapSeconds {
 		r.LongestGapSeconds, r.Gaps = other.LongestGapSeconds, other.Gaps
@@ -242,8 +242,8 @@ func (r *Report) addReport(other *Report) {
 	r.Traffic.Requests += other.Traffic.Requests
 	r.Traffic.Connections += other.Traffic.Connections
 	r.Traffic.RequestTimeouts += other.Traffic.RequestTimeouts
-	r.Traffic.Refusals += other.Traffic.Refusals
-	r.Traffic.FirstRefusal = cmp.Or(r.Traffic.FirstRefusal, other.Traffic.FirstRefusal)
+	r.Traffic.Rejections += other.Traffic.Rejections
+	r.Traffic.FirstRejection = cmp.Or(r.Traffic.FirstRejection, other.Traffic.FirstRejection)
 	r.Traffic.Resets += other.Traffic.Resets
 	r.Traffic.MissingRetryAfter += other.Traffic.MissingRetryAfter
 	r.Traffic.LongestRequestSeconds = max(r.Traffic.LongestRequestSeconds, other.Traffic.LongestRequestSeconds)
@@ -263,7 +263,7 @@ func (r *Report) addReport(other *Report) {
 // AddObserver adds the orders that another generator, which ran before, during and after r, scheduled in r's time.
 // They are aligned to the nearest second.
 func (r *Report) AddObserver(observer *Report) {
-	r.WrongAnswers += observer.WrongAnswers
+	r.WrongResponses += observer.WrongResponses
 	if example := observer.Examples[OutcomeWrong]; example != "" {
 		r.Examples[OutcomeWrong] = example
 	}

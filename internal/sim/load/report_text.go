@@ -41,14 +41,14 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.ProofsVerified {
 		checks = "names, key, validity period, inclusion proof and cosignatures"
 	}
-	fmt.Fprintf(writer, "verified\t%s; %d wrong answers\n", checks, r.WrongAnswers)
+	fmt.Fprintf(writer, "verified\t%s; %d wrong answers\n", checks, r.WrongResponses)
 	fmt.Fprintf(writer, "per certificate\t%.1f requests, %.2f connections, %.0f bytes sent, %.0f bytes received\n",
 		divideOrZero(float64(r.Traffic.Requests), delivered), divideOrZero(float64(r.Traffic.Connections), delivered),
 		divideOrZero(float64(r.Traffic.SentBytes), delivered), divideOrZero(float64(r.Traffic.ReceivedBytes), delivered))
 	fmt.Fprintf(writer, "requests\tlongest %.2f s; %d unanswered; %d refused; %d new connections reset\n",
-		r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts, r.Traffic.Refusals, r.Traffic.Resets)
-	if r.Traffic.FirstRefusal != "" {
-		fmt.Fprintf(writer, "first refusal\t%q\n", r.Traffic.FirstRefusal)
+		r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts, r.Traffic.Rejections, r.Traffic.Resets)
+	if r.Traffic.FirstRejection != "" {
+		fmt.Fprintf(writer, "first refusal\t%q\n", r.Traffic.FirstRejection)
 	}
 	fmt.Fprintf(writer, "generator lag\tat most %.3f s\n", summary.Lag)
 	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)

@@ -15,7 +15,7 @@ func TestReportHasALineForEachMinuteAfterTheWarmUp(t *testing.T) {
 	report.findSecond(9).Orders.addOrder(OutcomeTimeout, time.Minute)
 	report.findSecond(69).Orders.addOrder(OutcomeIssued, time.Second)
 	report.findSecond(70).Orders.addOrder(OutcomeIssued, 11*time.Second)
-	report.findSecond(71).Orders.addOrder(OutcomeRefused, time.Second)
+	report.findSecond(71).Orders.addOrder(OutcomeRejected, time.Second)
 	for range 2 {
 		report.findSecond(79).Orders.addOrder(OutcomeIssued, time.Second)
 	}

@@ -33,11 +33,11 @@ const (
 	maxResponseDelay = 1500 * time.Millisecond
 	// hangDuration is when a hanging site closes the connection. It exceeds a validator's timeout.
 	hangDuration = 30 * time.Second
-	// hangVerdictTime is how long the server may retry such a site. Its order has that much more time.
-	hangVerdictTime = 20 * time.Second
+	// hangResultTime is how long the server may retry such a site. Its order has that much more time.
+	hangResultTime = 20 * time.Second
 )
 
-func drawDelay(median time.Duration) time.Duration {
+func sampleDelay(median time.Duration) time.Duration {
 	return min(time.Duration(float64(median)*math.Exp(delaySpread*rand.NormFloat64())), maxResponseDelay)
 }
 
@@ -136,7 +136,7 @@ func (r *responder) newDNSConfig() testdns.Config {
 			if !r.isSlow.Load() || !bytes.HasSuffix(name, []byte(domainSuffix)) {
 				return 0
 			}
-			return drawDelay(r.config.DNSDelay)
+			return sampleDelay(r.config.DNSDelay)
 		}
 	}
 	return config
@@ -160,14 +160,14 @@ func (r *responder) serveConnection(conn net.Conn) {
 	buffer := messageBufferPool.Get().(*[]byte)
 	host, target := readChallengeRequest(conn, (*buffer)[:cap(*buffer)])
 	messageBufferPool.Put(buffer)
-	status, body := r.answerChallenge(host, target)
+	status, body := r.respondToChallenge(host, target)
 	response := appendStrings(make([]byte, 0, 256), "HTTP/1.1 ", status, "\r\nServer: mtca-sim\r\nDate: ")
 	response = appendStrings(time.Now().UTC().AppendFormat(response, http.TimeFormat), "\r\nContent-Type: text/plain; charset=utf-8",
 		"\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\nConnection: close", headEnd, body)
 	_, _ = conn.Write(response) // The server reports a failed validation.
 }
 
-func (r *responder) answerChallenge(host, target string) (status, body string) {
+func (r *responder) respondToChallenge(host, target string) (status, body string) {
 	const notFound = "404 Not Found"
 	site, isSite := parseSite(host)
 	token, isChallenge := strings.CutPrefix(target, acmeclient.HTTP01PathPrefix)
@@ -182,9 +182,9 @@ func (r *responder) answerChallenge(host, target string) (status, body string) {
 		return notFound, ""
 	}
 	if r.config.SiteDelay > 0 && r.isSlow.Load() {
-		time.Sleep(drawDelay(r.config.SiteDelay))
+		time.Sleep(sampleDelay(r.config.SiteDelay))
 	}
-	if site.defect == defectWrongAnswer {
+	if site.defect == defectWrongResponse {
 		// The most similar wrong answer is the key authorization of another account.
 		site.account ^= 1
 	}

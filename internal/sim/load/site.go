@@ -27,10 +27,10 @@ type site struct {
 type siteDefect uint8
 
 const (
-	defectNone        siteDefect = iota
-	defectWrongAnswer            // the key authorization is that of another account
-	defectHang                   // the web server never responds
-	defectBitCount    = 2
+	defectNone          siteDefect = iota
+	defectWrongResponse            // the key authorization is that of another account
+	defectHang                     // the web server never responds
+	defectBitCount      = 2
 )
 
 // selectGenerator returns which of generatorCount instances renews and serves a site of a Population.

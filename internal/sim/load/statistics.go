@@ -21,7 +21,7 @@ type Outcome string
 const (
 	OutcomeIssued          Outcome = "issued"           // received and verified
 	OutcomeExpectedFailure Outcome = "expected_failure" // a wrong challenge response or a hanging site was rejected
-	OutcomeRefused         Outcome = "refused"          // status 429 or 503
+	OutcomeRejected        Outcome = "refused"          // status 429 or 503
 	OutcomeTimeout         Outcome = "timeout"          // the order timeout
 	OutcomeConnection      Outcome = "connection_error"
 	OutcomeInvalid         Outcome = "invalid" // a correct order became invalid
@@ -33,11 +33,11 @@ const (
 // latencyTarget is the promise: 99% of requests are issued within it.
 const latencyTarget = 10 * time.Second
 
-// refusalTarget is the promise to the other clients of an overload.
-const refusalTarget = 6 * time.Second
+// rejectionTarget is the promise to the other clients of an overload.
+const rejectionTarget = 6 * time.Second
 
-// errWrongAnswer marks a response that a correct server never gives.
-var errWrongAnswer = errors.New("wrong answer")
+// errWrongResponse marks a response that a correct server never gives.
+var errWrongResponse = errors.New("wrong answer")
 
 func classifyError(err error, mustFail bool) Outcome {
 	_, isInvalid := errors.AsType[*acmeclient.InvalidError](err)
@@ -46,14 +46,14 @@ func classifyError(err error, mustFail bool) Outcome {
 	switch {
 	case err == nil:
 		return OutcomeIssued
-	case errors.Is(err, errWrongAnswer):
+	case errors.Is(err, errWrongResponse):
 		return OutcomeWrong
 	case isInvalid && mustFail:
 		return OutcomeExpectedFailure
 	case isInvalid:
 		return OutcomeInvalid
-	case isProblem && isRefusal(problem.Status):
-		return OutcomeRefused
+	case isProblem && isRejection(problem.Status):
+		return OutcomeRejected
 	case errors.Is(err, context.DeadlineExceeded):
 		return OutcomeTimeout
 	case connectionFailed:
@@ -62,7 +62,7 @@ func classifyError(err error, mustFail bool) Outcome {
 	return OutcomeError
 }
 
-func isRefusal(status int) bool {
+func isRejection(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
@@ -77,8 +77,8 @@ type Tally struct {
 	Latencies Histogram         `json:"latency_histogram"`
 	// Late counts the issued orders that took longer than 10 s.
 	Late int64 `json:"late"`
-	// PromptRefusals counts the missed orders that got a refusal or their first reset within 6 s of their arrival. Only Report.Orders has it.
-	PromptRefusals int64 `json:"prompt_refusals,omitzero"`
+	// PromptRejections counts the missed orders that got a refusal or their first reset within 6 s of their arrival. Only Report.Orders has it.
+	PromptRejections int64 `json:"prompt_refusals,omitzero"`
 }
 
 func newTally() Tally { return Tally{Outcomes: map[Outcome]int64{}, Latencies: Histogram{}} }
@@ -97,7 +97,7 @@ func (t *Tally) addTally(other Tally) {
 	addCounts(t.Outcomes, other.Outcomes)
 	addCounts(t.Latencies, other.Latencies)
 	t.Late += other.Late
-	t.PromptRefusals += other.PromptRefusals
+	t.PromptRejections += other.PromptRejections
 }
 
 // CountMisses returns the number of orders that should have been issued and were not.
@@ -175,9 +175,9 @@ func (s *statistics) recordOrder(order *plannedOrder, outcome Outcome, err error
 	switch {
 	case isOrdinary:
 		s.report.Orders.addOrder(outcome, latency)
-		hasPromptReset := !order.resetTime.IsZero() && order.resetTime.Sub(order.scheduled) <= refusalTarget
-		if outcome == OutcomeRefused && latency <= refusalTarget || outcome != OutcomeIssued && hasPromptReset {
-			s.report.Orders.PromptRefusals++
+		hasPromptReset := !order.resetTime.IsZero() && order.resetTime.Sub(order.scheduled) <= rejectionTarget
+		if outcome == OutcomeRejected && latency <= rejectionTarget || outcome != OutcomeIssued && hasPromptReset {
+			s.report.Orders.PromptRejections++
 		}
 		s.report.WithoutPauses.addOrder(outcome, latency-order.paused)
 		s.report.findClient(order.clientType).addOrder(outcome, latency)
@@ -225,7 +225,7 @@ func (s *statistics) recordLag(start time.Time, lag time.Duration) {
 
 func (s *statistics) recordExample(outcome Outcome, err error) {
 	if outcome == OutcomeWrong {
-		s.report.WrongAnswers++
+		s.report.WrongResponses++
 	}
 	if err != nil && outcome != OutcomeExpectedFailure && s.report.Examples[outcome] == "" {
 		s.report.Examples[outcome] = err.Error()

@@ -149,7 +149,7 @@ func (g *Generator) PrepareStock(ctx context.Context, duration time.Duration) er
 			planning.Lock()
 			order := g.planOrder(random, uint32(accounts.Uint64()), defectNone)
 			planning.Unlock()
-			if err = g.prepareSubscription(ctx, s, keys[keyIndexes[index]], order); err == nil || errors.Is(err, errWrongAnswer) || ctx.Err() != nil {
+			if err = g.prepareSubscription(ctx, s, keys[keyIndexes[index]], order); err == nil || errors.Is(err, errWrongResponse) || ctx.Err() != nil {
 				break
 			}
 		}

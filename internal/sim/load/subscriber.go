@@ -39,7 +39,7 @@ type traffic struct {
 	requests, connections    atomic.Int64
 	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
 	refusals, resets         atomic.Int64
-	firstRefusal             atomic.Pointer[string]
+	firstRejection           atomic.Pointer[string]
 	missingRetryAfter        atomic.Int64
 	longestRequest           atomic.Int64 // time.Duration, of answered requests
 }
@@ -50,8 +50,8 @@ func (t *traffic) takeCounts() Traffic {
 		SentBytes: t.sentBytes.Swap(0), ReceivedBytes: t.receivedBytes.Swap(0),
 		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
 		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
-		MissingRetryAfter: t.missingRetryAfter.Swap(0), Refusals: t.refusals.Swap(0), Resets: t.resets.Swap(0),
-		FirstRefusal: *cmp.Or(t.firstRefusal.Swap(nil), new(string)),
+		MissingRetryAfter: t.missingRetryAfter.Swap(0), Rejections: t.refusals.Swap(0), Resets: t.resets.Swap(0),
+		FirstRejection: *cmp.Or(t.firstRejection.Swap(nil), new(string)),
 	}
 }
 
@@ -97,7 +97,7 @@ func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline
 			f.traffic.resets.Add(1)
 		}
 	}()
-	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
+	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, sampleAddress(f.sourcePrefix), f.address) })
 	if err == nil {
 		plain, err = socketloop.Adopt(plain)
 	}
@@ -172,12 +172,12 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 			response.Nonce = "" // Most clients call newNonce even if the directory came with one.
 		}
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
-		if isRefusal(response.StatusCode) && request.Method != http.MethodGet && !s.isProbe {
+		if isRejection(response.StatusCode) && request.Method != http.MethodGet && !s.isProbe {
 			if frontend.traffic.refusals.Add(1) == 1 {
-				frontend.traffic.firstRefusal.Store(new(fmt.Sprintf("%s after %v: %s", request.URL, elapsed.Round(time.Millisecond), response.Body)))
+				frontend.traffic.firstRejection.Store(new(fmt.Sprintf("%s after %v: %s", request.URL, elapsed.Round(time.Millisecond), response.Body)))
 			}
 		}
-		if isRefusal(response.StatusCode) && response.RetryAfter == "" {
+		if isRejection(response.StatusCode) && response.RetryAfter == "" {
 			frontend.traffic.missingRetryAfter.Add(1)
 		}
 		if frontend.nextTrial.Load() != 0 {
@@ -327,13 +327,13 @@ func (p *subscriberPool) findIdleConnection() (mostIdleIndex int, isFull bool) {
 // selectPrimary returns the index of the less busy of two random frontends, as a load balancer's
 // least-request policy does (journal/storm.md). The caller holds the mutex.
 func (p *subscriberPool) selectPrimary(avoidedIndex int) int {
-	drawIndex := func() int {
+	sampleIndex := func() int {
 		if avoidedIndex == noFrontend || len(p.frontends) == 1 {
 			return rand.IntN(len(p.frontends))
 		}
 		return (avoidedIndex + 1 + rand.IntN(len(p.frontends)-1)) % len(p.frontends)
 	}
-	first, second := drawIndex(), drawIndex()
+	first, second := sampleIndex(), sampleIndex()
 	if p.frontends[second].activeCount < p.frontends[first].activeCount {
 		return second
 	}

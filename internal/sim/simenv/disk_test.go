@@ -25,7 +25,7 @@ func readContent(t *testing.T, fileSystem vfs.FS) string {
 // startWithFile returns a machine with an open file that durably holds "a".
 func startWithFile(t *testing.T, seed uint64) (*Machine, vfs.File) {
 	t.Helper()
-	machine := NewWorld(seed, nil).AddMachine("machine", "", func(*Process) func() { return nil })
+	machine := NewEnvironment(seed, nil).AddMachine("machine", "", func(*Process) func() { return nil })
 	machine.Start()
 	created, createErr := machine.Process().FS.Create("/file", vfs.WriteCategoryUnspecified)
 	directory, openErr := machine.Process().FS.OpenDir("/")

@@ -25,7 +25,7 @@ type Machine struct {
 	// MinWorkLatency is added to the delay before that work.
 	MinWorkLatency time.Duration
 
-	world   *World
+	world   *Environment
 	role    rpc.Role
 	program func(*Process) (stop func())
 	process *Process // the latest, which may be dead
@@ -33,7 +33,7 @@ type Machine struct {
 
 // AddMachine adds a machine with an empty disk. Each Start calls program, whose result, unless it
 // is nil, releases the resources of the process after its death.
-func (w *World) AddMachine(name string, role rpc.Role, program func(*Process) (stop func())) *Machine {
+func (w *Environment) AddMachine(name string, role rpc.Role, program func(*Process) (stop func())) *Machine {
 	m := &Machine{Name: name, Disk: NewDisk(), WorkLatency: time.Millisecond, world: w, role: role, program: program}
 	w.machines = append(w.machines, m)
 	return m
@@ -155,8 +155,8 @@ func (p *Process) Go(work, done func()) {
 		return
 	}
 	world, latency := p.machine.world, p.machine.WorkLatency
-	doneDelay := world.DrawDuration(latency)
-	p.After(p.machine.MinWorkLatency+world.DrawDuration(latency), func() {
+	doneDelay := world.SampleDuration(latency)
+	p.After(p.machine.MinWorkLatency+world.SampleDuration(latency), func() {
 		work()
 		p.After(doneDelay, done)
 	})

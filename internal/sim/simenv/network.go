@@ -25,10 +25,10 @@ type NetworkConditions struct {
 type link struct{ from, to string }
 
 // Block drops the messages that one machine sends to another from now on.
-func (w *World) Block(from, to string) { w.blocked[link{from, to}] = true }
+func (w *Environment) Block(from, to string) { w.blocked[link{from, to}] = true }
 
 // Isolate blocks all messages from and to a machine.
-func (w *World) Isolate(name string) {
+func (w *Environment) Isolate(name string) {
 	for _, other := range w.machines {
 		w.Block(name, other.Name)
 		w.Block(other.Name, name)
@@ -36,26 +36,26 @@ func (w *World) Isolate(name string) {
 }
 
 // Heal ends every Block.
-func (w *World) Heal() { clear(w.blocked) }
+func (w *Environment) Heal() { clear(w.blocked) }
 
-func (w *World) findMachine(name string) *Machine {
+func (w *Environment) findMachine(name string) *Machine {
 	return w.machines[slices.IndexFunc(w.machines, func(m *Machine) bool { return m.Name == name })]
 }
 
 // transmit calls arrive for each copy of a message that gets through.
 func (p *Process) transmit(to string, payload []byte, arrive func()) {
 	w, from := p.machine.world, p.machine.Name
-	if !p.IsAlive() || w.blocked[link{from, to}] || w.DrawChance(w.Network.LossProbability) {
+	if !p.IsAlive() || w.blocked[link{from, to}] || w.SampleChance(w.Network.LossProbability) {
 		return
 	}
 	w.Trace(payload)
 	if w.Network.Intercept != nil && w.Network.Intercept(from, to, arrive) {
 		return
 	}
-	for first := true; first || w.DrawChance(w.Network.DuplicateProbability); first = false {
+	for first := true; first || w.SampleChance(w.Network.DuplicateProbability); first = false {
 		delay := w.Network.Latency
-		if w.DrawChance(w.Network.DelayProbability) {
-			delay += w.DrawDuration(w.Network.MaxDelay)
+		if w.SampleChance(w.Network.DelayProbability) {
+			delay += w.SampleDuration(w.Network.MaxDelay)
 		}
 		w.After(delay, arrive)
 	}

@@ -1,7 +1,7 @@
 // Package simenv simulates machines, their disks and the network between them, in virtual time and
 // on the calling goroutine. A seed determines every event.
 //
-//	world := simenv.NewWorld(seed, nil)
+//	world := simenv.NewEnvironment(seed, nil)
 //	machine := world.AddMachine("shard-1", rpc.RoleShard, func(p *simenv.Process) (stop func()) {
 //		node := start(p /* eventloop.Loop */, p.FS, p.Mux, p.Dial("shard-2"), p.Logger)
 //		return node.Stop
@@ -25,8 +25,8 @@ import (
 // startUnixSeconds is the wall clock at virtual time 0.
 const startUnixSeconds = 1_800_000_000
 
-// World is a set of machines and a virtual clock.
-type World struct {
+// Environment is a set of machines and a virtual clock.
+type Environment struct {
 	// Random is the source of all decisions.
 	Random *rand.Rand
 	// Network may be changed at any time.
@@ -70,42 +70,42 @@ func (h *eventHeap) Pop() any {
 	return last
 }
 
-// NewWorld returns a world with a reliable network. Processes log to logHandler unless it is nil.
-func NewWorld(seed uint64, logHandler slog.Handler) *World {
+// NewEnvironment returns a world with a reliable network. Processes log to logHandler unless it is nil.
+func NewEnvironment(seed uint64, logHandler slog.Handler) *Environment {
 	if logHandler == nil {
 		logHandler = slog.DiscardHandler
 	}
-	return &World{
+	return &Environment{
 		Random: rand.New(rand.NewPCG(seed, 0)), Network: NetworkConditions{Latency: 500 * time.Microsecond},
 		logHandler: logHandler, blocked: make(map[link]bool), trace: fnv.New64a(),
 	}
 }
 
 // Elapsed returns the virtual time.
-func (w *World) Elapsed() time.Duration {
+func (w *Environment) Elapsed() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.now
 }
 
 // Now returns the true wall clock.
-func (w *World) Now() time.Time {
+func (w *Environment) Now() time.Time {
 	return time.Unix(startUnixSeconds, 0).Add(w.Elapsed() + w.skipped).UTC()
 }
 
 // SkipTime advances the true wall clock but no timer, as if every machine had been suspended for duration.
-func (w *World) SkipTime(duration time.Duration) { w.skipped += duration }
+func (w *Environment) SkipTime(duration time.Duration) { w.skipped += duration }
 
 // SkipRunningTime also advances the monotonic clocks, as if every process had run for duration and its timers were that late.
-func (w *World) SkipRunningTime(duration time.Duration) {
+func (w *Environment) SkipRunningTime(duration time.Duration) {
 	w.SkipTime(duration)
 	w.skippedRunning += duration
 }
 
 // After schedules callback outside any process.
-func (w *World) After(delay time.Duration, callback func()) { w.schedule(nil, delay, callback) }
+func (w *Environment) After(delay time.Duration, callback func()) { w.schedule(nil, delay, callback) }
 
-func (w *World) schedule(process *Process, delay time.Duration, callback func()) *event {
+func (w *Environment) schedule(process *Process, delay time.Duration, callback func()) *event {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.lastSequence++
@@ -115,10 +115,10 @@ func (w *World) schedule(process *Process, delay time.Duration, callback func())
 }
 
 // Run advances the virtual time by duration.
-func (w *World) Run(duration time.Duration) { w.RunUntil(duration, func() bool { return false }) }
+func (w *Environment) Run(duration time.Duration) { w.RunUntil(duration, func() bool { return false }) }
 
 // RunUntil runs events until condition holds or timeout has passed, and reports whether it holds.
-func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
+func (w *Environment) RunUntil(timeout time.Duration, condition func() bool) bool {
 	deadline := w.Elapsed() + timeout
 	for !condition() {
 		switch e := w.popEvent(deadline); {
@@ -134,7 +134,7 @@ func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
 	return true
 }
 
-func (w *World) popEvent(deadline time.Duration) *event {
+func (w *Environment) popEvent(deadline time.Duration) *event {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.events) == 0 || w.events[0].time > deadline {
@@ -146,18 +146,18 @@ func (w *World) popEvent(deadline time.Duration) *event {
 	return e
 }
 
-// DrawDuration returns a uniformly distributed duration from 0 to limit.
-func (w *World) DrawDuration(limit time.Duration) time.Duration {
+// SampleDuration returns a uniformly distributed duration from 0 to limit.
+func (w *Environment) SampleDuration(limit time.Duration) time.Duration {
 	return time.Duration(w.Random.Int64N(int64(limit) + 1))
 }
 
-// DrawChance returns true with the given probability.
-func (w *World) DrawChance(probability float64) bool {
+// SampleChance returns true with the given probability.
+func (w *Environment) SampleChance(probability float64) bool {
 	return probability > 0 && w.Random.Float64() < probability
 }
 
 // Trace adds the current time and data to the trace hash.
-func (w *World) Trace(data []byte) {
+func (w *Environment) Trace(data []byte) {
 	var record [12]byte
 	binary.LittleEndian.PutUint64(record[:], uint64(w.Elapsed()))
 	binary.LittleEndian.PutUint32(record[8:], crc32.ChecksumIEEE(data))
@@ -165,10 +165,10 @@ func (w *World) Trace(data []byte) {
 }
 
 // TraceHash summarizes the time and content of every message so far.
-func (w *World) TraceHash() uint64 { return w.trace.Sum64() }
+func (w *Environment) TraceHash() uint64 { return w.trace.Sum64() }
 
 // Close ends all processes.
-func (w *World) Close() {
+func (w *Environment) Close() {
 	for _, machine := range w.machines {
 		machine.Kill()
 		machine.releaseProcess()

@@ -19,8 +19,8 @@ type Transport struct {
 	To   string // the name of a machine
 	// GetHandler returns the handler of the process that runs on that machine.
 	GetHandler func() http.Handler
-	// DrawInterruption reports whether the connection breaks at the end of an upload.
-	DrawInterruption func() bool
+	// SampleInterruption reports whether the connection breaks at the end of an upload.
+	SampleInterruption func() bool
 }
 
 // Send implements mirrorclient.Transport.
@@ -35,7 +35,7 @@ func (t Transport) Send(request *mirrorclient.Request, done func(*mirrorclient.R
 		switch {
 		case err != nil:
 			done(nil, err)
-		case t.DrawInterruption():
+		case t.SampleInterruption():
 			// A cut anywhere else would depend on how the random ticket compresses.
 			t.exchange(request, body.Bytes()[:body.Len()-1], func(*mirrorclient.Response, error) { done(nil, rpc.ErrUnavailable) })
 		default:

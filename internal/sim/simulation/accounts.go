@@ -16,12 +16,12 @@ func (r *recovery) runAccountChanges(number byte) {
 	r.createAccount(number, func(created *shardapi.Account) {
 		account := *created
 		account.Deactivated = true
-		callUntilAnswered(r.client, shardapi.UpdateAccount, &account, func(reply *shardapi.AccountReply) {
+		callUntilResponse(r.client, shardapi.UpdateAccount, &account, func(reply *shardapi.AccountReply) {
 			if reply.Account != nil && !r.shard.isRecovering {
 				r.checkDeactivated(reply)
 				r.deactivatedIDs = append(r.deactivatedIDs, account.ID)
 			}
-			r.process.After(r.DrawDuration(maxThinkTime), func() { r.runAccountChanges(number + 1) })
+			r.process.After(r.SampleDuration(maxThinkTime), func() { r.runAccountChanges(number + 1) })
 		})
 	})
 	if len(r.deactivatedIDs) > 0 {
@@ -30,7 +30,7 @@ func (r *recovery) runAccountChanges(number byte) {
 }
 
 func (r *recovery) rereadAccount(id shardapi.AccountID) {
-	callUntilAnswered(r.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: id}, func(reply *shardapi.AccountReply) {
+	callUntilResponse(r.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: id}, func(reply *shardapi.AccountReply) {
 		if slices.Contains(r.deactivatedIDs, id) {
 			r.checkDeactivated(reply)
 		}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -22,7 +22,7 @@ func (s scenario) registerAccount(number byte) shardapi.Account {
 
 func callShard[Request, Reply any](s scenario, method *rpc.Method[Request, Reply], request *Request) (reply *Reply) {
 	s.t.Helper()
-	callUntilAnswered(s.client, method, request, func(received *Reply) { reply = received })
+	callUntilResponse(s.client, method, request, func(received *Reply) { reply = received })
 	s.waitUntil("the shard answers", func() bool { return reply != nil })
 	return reply
 }
@@ -162,7 +162,7 @@ func TestShardWithoutItsArchiveServesNoAccountBeforeTheSequencerResponds(t *test
 			} else {
 				restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
 			}
-			callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, func(*shardapi.AccountReply) {})
+			callUntilResponse(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, func(*shardapi.AccountReply) {})
 			if s.runUntil(20*time.Second, s.isIdle) {
 				t.Fatal("the shard served an account before the sequencer had answered")
 			}
@@ -191,7 +191,7 @@ func TestShardThatIsRolledBackWithItsArchiveNoticesTheLoss(t *testing.T) {
 	s.waitUntil("another order is ready", s.isIdle)
 	s.forgetOrdersAfter(2)
 	for _, o := range []*order{later, logged} {
-		callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(o, s.Now()), func(*shardapi.OrderReply) {})
+		callUntilResponse(s.client, shardapi.FinalizeOrder, s.makeFinalization(o, s.Now()), func(*shardapi.OrderReply) {})
 		s.run(3 * time.Second)
 	}
 	leader := s.shard.findLeader()

@@ -17,7 +17,7 @@ type agingStep struct {
 
 // advanceRunningTime repeats itself until the faults stop.
 func (f *faultInjector) advanceRunningTime() {
-	step := agingStep{duration: f.DrawDuration(16 * day)}
+	step := agingStep{duration: f.SampleDuration(16 * day)}
 	for size := range f.audit.seals {
 		step.size = max(step.size, size)
 	}

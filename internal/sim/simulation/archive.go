@@ -51,7 +51,7 @@ func (c *cluster) runArchiveSeed(seed uint64) {
 	if isAging {
 		faults.after(maxFaultLength, faults.advanceRunningTime)
 	}
-	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
+	c.run(minFaultDuration + c.SampleDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
 	workload.stop()
 	c.checkRecovery(workload.isFinished)
@@ -84,7 +84,7 @@ func (f *faultInjector) rollBackGroup(target *node) {
 	}
 	share := []float64{0.6, 1}[f.Random.IntN(2)]
 	for _, n := range target.group.nodes {
-		if !f.DrawChance(share) {
+		if !f.SampleChance(share) {
 			continue
 		}
 		f.crash(n, n.Kill)
@@ -126,9 +126,9 @@ func (f *faultInjector) corruptArchive(*node) {
 // delayArchiveWrites fails some creates, which arrive later, even after the faults have stopped.
 func (f *faultInjector) delayArchiveWrites(*node) {
 	f.archive.InterceptCreate = func(_, _ string, deliver func()) bool {
-		isLate := f.DrawChance(0.15)
+		isLate := f.SampleChance(0.15)
 		if isLate {
-			f.After(f.DrawDuration(f.drawLength()), deliver)
+			f.After(f.SampleDuration(f.sampleLength()), deliver)
 		}
 		return isLate
 	}

@@ -45,11 +45,11 @@ func (c *cluster) startClock(n *node, p *simenv.Process) {
 	p.Clock = confirmed
 }
 
-// drawClockOffset returns a drift, or an error that no other clock has had. Clocks that are wrong alike would outvote the right ones.
-func (f *faultInjector) drawClockOffset() time.Duration {
+// sampleClockOffset returns a drift, or an error that no other clock has had. Clocks that are wrong alike would outvote the right ones.
+func (f *faultInjector) sampleClockOffset() time.Duration {
 	for {
 		limit := []time.Duration{maxClockDrift, time.Hour, 3 * time.Hour, 3 * day}[f.Random.IntN(4)]
-		offset := f.DrawDuration(2*limit) - limit
+		offset := f.SampleDuration(2*limit) - limit
 		isNear := func(other time.Duration) bool { return (offset - other).Abs() < timeTolerance }
 		if offset.Abs() <= maxClockDrift || !isNear(0) && !slices.ContainsFunc(f.clockOffsets, isNear) {
 			f.clockOffsets = append(f.clockOffsets, offset)
@@ -59,18 +59,18 @@ func (f *faultInjector) drawClockOffset() time.Duration {
 }
 
 func (f *faultInjector) stepClock(n *node) {
-	n.ClockOffset, f.lastStepped = f.drawClockOffset(), n
-	if f.DrawChance(0.5) {
-		f.after(f.drawLength(), func() { n.ClockOffset = 0 })
+	n.ClockOffset, f.lastStepped = f.sampleClockOffset(), n
+	if f.SampleChance(0.5) {
+		f.after(f.sampleLength(), func() { n.ClockOffset = 0 })
 	}
-	if f.DrawChance(0.2) {
+	if f.SampleChance(0.2) {
 		f.crash(n, n.Kill) // It starts with the wrong time.
 	}
 }
 
 func (f *faultInjector) stepFrontendClock(*node) {
-	f.frontendOffset = f.drawClockOffset()
-	if f.DrawChance(0.5) {
+	f.frontendOffset = f.sampleClockOffset()
+	if f.SampleChance(0.5) {
 		f.after(maxFaultLength, func() { f.frontendOffset = 0 })
 	}
 }
@@ -78,7 +78,7 @@ func (f *faultInjector) stepFrontendClock(*node) {
 // startLongOutage stops a role, or nothing, and lets hours or days pass before it returns.
 func (f *faultInjector) startLongOutage(target *node) {
 	skipTime := func() {
-		f.skipTime(f.DrawDuration([]time.Duration{10 * time.Hour, 2 * day, 10 * day}[f.Random.IntN(3)]))
+		f.skipTime(f.SampleDuration([]time.Duration{10 * time.Hour, 2 * day, 10 * day}[f.Random.IntN(3)]))
 	}
 	switch f.Random.IntN(5) {
 	case 0:

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
@@ -56,7 +56,7 @@ type shape struct {
 
 func (s *shape) keepsWholeLog() bool { return s.raftLimits.RetainedLogBytes == wholeLogBytes }
 
-func drawShape(random *rand.Rand) shape {
+func sampleShape(random *rand.Rand) shape {
 	sizes := []int{3, 3, 5}
 	segmentBytes := int64(256) << random.IntN(8)
 	retainedBytes := segmentBytes
@@ -65,7 +65,7 @@ func drawShape(random *rand.Rand) shape {
 	}
 	drawn := shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
 		SegmentBytes: segmentBytes, RetainedLogBytes: retainedBytes, SnapshotChunkBytes: 512 << random.IntN(8),
-		HandoverDelay: 100 * time.Millisecond << random.IntN(5),
+		LeadershipTransferDelay: 100 * time.Millisecond << random.IntN(5),
 	}, preferredID: random.Uint64N(6)}
 	drawn.roundInterval = 12 * time.Millisecond << random.IntN(5)
 	if random.IntN(2) == 0 {
@@ -100,11 +100,11 @@ type group struct {
 	// damaged is the last replica whose disk was rolled back, until it has caught up. The restart
 	// rule tolerates one at a time.
 	damaged *node
-	// hasLatentDamage keeps damaged for good: no read is certain to reach every block of a table.
-	hasLatentDamage bool
-	// withDamagedTable is the one replica whose tables may be damaged in addition, because its log has all entries.
-	withDamagedTable *node
-	tableDamageTime  time.Duration
+	// hasLatentCorruption keeps damaged for good: no read is certain to reach every block of a table.
+	hasLatentCorruption bool
+	// withCorruptTable is the one replica whose tables may be damaged in addition, because its log has all entries.
+	withCorruptTable    *node
+	tableCorruptionTime time.Duration
 	// isRecovering is set from a loss beyond the fault model until the operator is done, and hasLostData from then on too.
 	isRecovering, hasLostData bool
 }
@@ -127,7 +127,7 @@ func (g *group) findLeader() (leader *node) {
 }
 
 type cluster struct {
-	*simenv.World
+	*simenv.Environment
 	logger     *slog.Logger
 	violation  error
 	eventCount int
@@ -154,7 +154,7 @@ type cluster struct {
 func newCluster(seed uint64, logHandler slog.Handler) *cluster {
 	c := &cluster{counts: make(map[string]int), ca: newCosigner("32473.1", 0), archive: simenv.NewArchiveServer()}
 	handler := &observingHandler{cluster: c, next: logHandler}
-	c.World, c.logger = simenv.NewWorld(seed, handler), slog.New(handler)
+	c.Environment, c.logger = simenv.NewEnvironment(seed, handler), slog.New(handler)
 	c.origin, c.audit = mtc.LogOrigin(c.ca.verifier.ID(), 1), newAuditor(c)
 	return c
 }

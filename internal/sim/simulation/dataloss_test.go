@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -107,7 +107,7 @@ func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {
 	s.run(time.Second) // Every replica has it.
 	s.restoreShardBackups()
 	var problem *acme.Problem
-	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(finalized, s.Now()), func(reply *shardapi.OrderReply) {
+	callUntilResponse(s.client, shardapi.FinalizeOrder, s.makeFinalization(finalized, s.Now()), func(reply *shardapi.OrderReply) {
 		problem = reply.State.Finalization.Problem
 	})
 	if s.runUntil(5*time.Second, s.isIdle) {
@@ -136,13 +136,13 @@ func TestOverrideGivesNoOrderASecondLeaf(t *testing.T) {
 	s.Heal()
 	s.overrideDataLoss(s.shard)
 
-	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(repeated, s.Now()), func(reply *shardapi.OrderReply) {
+	callUntilResponse(s.client, shardapi.FinalizeOrder, s.makeFinalization(repeated, s.Now()), func(reply *shardapi.OrderReply) {
 		if stage := reply.State.Finalization.Stage; stage != shardapi.FinalizationFailed {
 			t.Errorf("the second finalization has stage %v, expected a failure", stage)
 		}
 	})
 	renewal := shardapi.Order{ID: shardapi.FirstOrderID(0, s.Now()), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: repeated.name}}}
-	callUntilAnswered(s.client, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: renewal}, func(reply *shardapi.OrderReply) {
+	callUntilResponse(s.client, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: renewal}, func(reply *shardapi.OrderReply) {
 		if reused := reply.State.Order.Reused; reused != nil {
 			t.Errorf("a new order reuses the authorizations %v from before the override", reused)
 		}
@@ -183,7 +183,7 @@ func TestRepeatedRestoreFromOneBackupReusesNoEpoch(t *testing.T) {
 	s.finish()
 }
 
-func TestSequencerWithDamagedStateSuppliesItsLog(t *testing.T) {
+func TestSequencerWithCorruptStateSuppliesItsLog(t *testing.T) {
 	s := startScenario(t)
 	s.Run(time.Second)
 	backups := s.sequencers.cloneDisks()

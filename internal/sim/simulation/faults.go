@@ -47,7 +47,7 @@ func listFaultKinds() []faultKind {
 		{"old disk", (*faultInjector).restoreOldDisk},
 		{"empty disk", func(f *faultInjector, n *node) { f.replaceDisk(n, simenv.NewDisk) }},
 		{"flipped bit", (*faultInjector).flipBit},
-		{"damage to the only quorum", (*faultInjector).damageOnlyQuorum},
+		{"damage to the only quorum", (*faultInjector).corruptOnlyQuorum},
 		{"leadership transfer", (*faultInjector).transferLeadership},
 	}
 }
@@ -84,7 +84,7 @@ func startFaults(c *cluster, kinds []faultKind) *faultInjector {
 
 // after calls callback within limit, unless the faults have stopped.
 func (f *faultInjector) after(limit time.Duration, callback func()) {
-	f.After(f.DrawDuration(limit), func() {
+	f.After(f.SampleDuration(limit), func() {
 		if !f.stopped {
 			callback()
 		}
@@ -93,23 +93,23 @@ func (f *faultInjector) after(limit time.Duration, callback func()) {
 
 func (f *faultInjector) injectNext() {
 	f.after(f.maxInterval, f.injectNext)
-	kind, target := f.kinds[f.Random.IntN(len(f.kinds))], f.drawNode()
+	kind, target := f.kinds[f.Random.IntN(len(f.kinds))], f.sampleNode()
 	f.logger.Info("fault: "+kind.name, "machine", target.Name)
 	kind.inject(f, target)
 }
 
-// drawNode prefers leaders.
-func (f *faultInjector) drawNode() *node {
+// sampleNode prefers leaders.
+func (f *faultInjector) sampleNode() *node {
 	g := []*group{f.sequencers, f.shard}[f.Random.IntN(2)]
-	if leader := g.findLeader(); leader != nil && f.DrawChance(0.3) {
+	if leader := g.findLeader(); leader != nil && f.SampleChance(0.3) {
 		return leader
 	}
 	nodes := f.listNodes()
 	return nodes[f.Random.IntN(len(nodes))]
 }
 
-// drawLength makes short faults as likely as long ones.
-func (f *faultInjector) drawLength() time.Duration { return maxFaultLength >> (3 * f.Random.IntN(3)) }
+// sampleLength makes short faults as likely as long ones.
+func (f *faultInjector) sampleLength() time.Duration { return maxFaultLength >> (3 * f.Random.IntN(3)) }
 
 func (f *faultInjector) stop() {
 	f.stopped = true
@@ -137,7 +137,7 @@ func (f *faultInjector) stop() {
 
 func (f *faultInjector) crash(n *node, end func()) {
 	end()
-	f.after(f.drawLength(), n.Start)
+	f.after(f.sampleLength(), n.Start)
 }
 
 func (f *faultInjector) crashEitherWay(n *node, event string) {
@@ -155,15 +155,15 @@ func (f *faultInjector) cutAllPower(target *node) {
 
 func (f *faultInjector) pause(n *node) {
 	n.Pause()
-	f.after(f.drawLength(), n.Resume)
+	f.after(f.sampleLength(), n.Resume)
 }
 
 // partition cuts a random set of links to the target, in one or both directions.
 func (f *faultInjector) partition(target *node) {
 	share := []float64{0.5, 1}[f.Random.IntN(2)]
-	outgoing, incoming := f.DrawChance(0.8), f.DrawChance(0.8)
+	outgoing, incoming := f.SampleChance(0.8), f.SampleChance(0.8)
 	for _, other := range f.listNodes() {
-		if !f.DrawChance(share) {
+		if !f.SampleChance(share) {
 			continue
 		}
 		if outgoing {
@@ -201,21 +201,21 @@ func (f *faultInjector) loseOnlyQuorum(target *node) {
 	f.after(maxFaultLength, func() {
 		f.replaceDisk(target, backup.Clone)
 		f.Heal()
-		f.after(f.drawLength(), func() { isolate(others[len(others)/2:]) })
+		f.after(f.sampleLength(), func() { isolate(others[len(others)/2:]) })
 		f.after(2*maxFaultLength, f.Heal)
 	})
 }
 
 func (f *faultInjector) degradeNetwork(*node) {
-	drawProbability := func() float64 { return f.Random.Float64() * f.Random.Float64() * 0.3 }
+	sampleProbability := func() float64 { return f.Random.Float64() * f.Random.Float64() * 0.3 }
 	f.Network = simenv.NetworkConditions{
-		Latency: f.Network.Latency, MaxDelay: f.drawLength(),
-		DelayProbability: drawProbability(), LossProbability: drawProbability(), DuplicateProbability: drawProbability(),
+		Latency: f.Network.Latency, MaxDelay: f.sampleLength(),
+		DelayProbability: sampleProbability(), LossProbability: sampleProbability(), DuplicateProbability: sampleProbability(),
 	}
 }
 
 func (f *faultInjector) slowDisk(n *node) {
-	n.WorkLatency = f.DrawDuration(f.drawLength() / 2)
+	n.WorkLatency = f.SampleDuration(f.sampleLength() / 2)
 	f.after(maxFaultLength, func() { n.WorkLatency = time.Millisecond })
 }
 
@@ -238,7 +238,7 @@ func (f *faultInjector) scheduleDiskFault(n *node, inject func(simenv.Operation)
 
 // crashBeforeOrAfter crashes n now, or returns a function that does.
 func (f *faultInjector) crashBeforeOrAfter(n *node, event string) (after func()) {
-	if f.DrawChance(0.5) {
+	if f.SampleChance(0.5) {
 		return func() { f.crashEitherWay(n, "after "+event) }
 	}
 	f.crashEitherWay(n, "before "+event)
@@ -247,7 +247,7 @@ func (f *faultInjector) crashBeforeOrAfter(n *node, event string) (after func())
 
 func (f *faultInjector) scheduleDiskCrash(n *node) {
 	f.scheduleDiskFault(n, func(operation simenv.Operation) (func(), error) {
-		if f.DrawChance(0.3) {
+		if f.SampleChance(0.3) {
 			f.scheduleDiskCrash(n) // A second crash, during recovery.
 		}
 		return f.crashBeforeOrAfter(n, string(operation)), nil
@@ -285,7 +285,7 @@ func (f *faultInjector) takeBackups() {
 	f.after(2*backupInterval, f.takeBackups)
 	f.archiveBackups = append(f.archiveBackups, f.archive.Store.Clone())
 	for _, n := range f.listNodes() {
-		if f.DrawChance(0.5) {
+		if f.SampleChance(0.5) {
 			f.backups[n] = append(f.backups[n], n.Disk.Clone())
 		}
 	}
@@ -300,11 +300,11 @@ func (f *faultInjector) restoreOldDisk(n *node) {
 // replaceDisk does nothing while another replica of the group has not caught up from the same fault.
 func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 	if g := n.group; g != nil {
-		if other := g.damaged; other != nil && other != n && (g.hasLatentDamage || other.Process() == nil || other.isDamaged()) {
+		if other := g.damaged; other != nil && other != n && (g.hasLatentCorruption || other.Process() == nil || other.isCorrupt()) {
 			return
 		}
 		// A replica that has noticed its damage may be discarding its disk, which is an ordinary fault until it is ready.
-		if other := g.withDamagedTable; other != nil && other != n && g.tableDamageTime != f.Elapsed() && !other.isReady() {
+		if other := g.withCorruptTable; other != nil && other != n && g.tableCorruptionTime != f.Elapsed() && !other.isReady() {
 			return
 		}
 		g.damaged = n
@@ -324,8 +324,8 @@ func (f *faultInjector) flipBit(n *node) {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// damageOnlyQuorum lets a bare majority commit, damages a table of one member, and rolls another one back.
-func (f *faultInjector) damageOnlyQuorum(target *node) {
+// corruptOnlyQuorum lets a bare majority commit, damages a table of one member, and rolls another one back.
+func (f *faultInjector) corruptOnlyQuorum(target *node) {
 	if target.group == nil || !f.shape.keepsWholeLog() {
 		return
 	}
@@ -347,7 +347,7 @@ func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool
 		return
 	}
 	g := n.group
-	wasDamaged := g.damaged == n || g.withDamagedTable == n && !n.isReady()
+	wasCorrupted := g.damaged == n || g.withCorruptTable == n && !n.isReady()
 	f.replaceDisk(n, func() *simenv.Disk {
 		names := slices.DeleteFunc(n.Disk.ListFiles(), func(name string) bool {
 			return !isEligible(name) || strings.Contains(name, durablefile.SupersededInfix)
@@ -358,11 +358,11 @@ func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool
 			n.Disk.FlipBit(name, f.Random.Int())
 			switch {
 			case !isTable(name):
-			case f.shape.keepsWholeLog() && !wasDamaged && (g.withDamagedTable == nil || g.withDamagedTable == n):
+			case f.shape.keepsWholeLog() && !wasCorrupted && (g.withCorruptTable == nil || g.withCorruptTable == n):
 				f.logger.Info("allowed another disk fault beside a damaged table")
-				g.withDamagedTable, g.tableDamageTime, g.damaged = n, f.Elapsed(), nil
+				g.withCorruptTable, g.tableCorruptionTime, g.damaged = n, f.Elapsed(), nil
 			default:
-				g.hasLatentDamage = true
+				g.hasLatentCorruption = true
 			}
 		}
 		return n.Disk

@@ -3,8 +3,8 @@ package simulation
 import (
 	"fmt"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )
@@ -38,7 +38,7 @@ func (c *cluster) makeRunEntry(number int) sequencerapi.RunEntry {
 		expectation: &expectation{name: fmt.Sprint("filler entry ", number), startTime: c.Now(), outageCount: c.outageCount},
 		notBefore:   c.Now().Add(-backdate), notAfter: c.Now().Add(entryLifetime), deadline: c.Now().Add(caaLifetime),
 	}
-	if c.DrawChance(0.03) {
+	if c.SampleChance(0.03) {
 		offered.outageCount = -1 // It may fail at once.
 		switch c.Random.IntN(3) {
 		case 0:
@@ -79,7 +79,7 @@ func (f *filler) submitRun() {
 			}
 			f.acknowledgedCount = int(reply.NextSequence)
 		}
-		f.process.After(f.DrawDuration(maxThinkTime), f.submitRun)
+		f.process.After(f.SampleDuration(maxThinkTime), f.submitRun)
 	})
 }
 

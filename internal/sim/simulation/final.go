@@ -39,11 +39,11 @@ func (c *cluster) hasConverged() bool {
 			mirror := n.mirror.Status()
 			return !mirror.Ready || mirror.Logs[0].CosignedSize != status.Size
 		}) &&
-		!slices.ContainsFunc(slices.Concat(c.sequencers.nodes, c.shard.nodes), (*node).isDamaged)
+		!slices.ContainsFunc(slices.Concat(c.sequencers.nodes, c.shard.nodes), (*node).isCorrupt)
 }
 
-// isDamaged reads all data of a running replica, which makes it find and repair any damage.
-func (n *node) isDamaged() bool {
+// isCorrupt reads all data of a running replica, which makes it find and repair any damage.
+func (n *node) isCorrupt() bool {
 	if !n.replica.Status().Ready {
 		return true
 	}

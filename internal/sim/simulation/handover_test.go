@@ -46,11 +46,11 @@ func TestLeaderWhoseUploadsAloneFailHandsOver(t *testing.T) {
 func TestHandoversBecomeRareWhileEveryLeadersUploadsFail(t *testing.T) {
 	s := startScenario(t)
 	var leader *node
-	handoverCount := -1
+	leadershipTransferCount := -1
 	followLeader := func() bool {
 		if current := s.sequencers.findLeader(); current != nil && current != leader {
 			leader = current
-			handoverCount++
+			leadershipTransferCount++
 			for _, mirror := range s.mirrors[:3] {
 				mirror.interruptedUploader = leader.Process()
 			}
@@ -60,8 +60,8 @@ func TestHandoversBecomeRareWhileEveryLeadersUploadsFail(t *testing.T) {
 	followLeader()
 	s.startOrder()
 	s.runUntil(8*time.Minute, followLeader)
-	if handoverCount < 3 || handoverCount > 12 {
-		t.Errorf("8 minutes had %d handovers, expected 3 to 12", handoverCount)
+	if leadershipTransferCount < 3 || leadershipTransferCount > 12 {
+		t.Errorf("8 minutes had %d handovers, expected 3 to 12", leadershipTransferCount)
 	}
 	for _, mirror := range s.mirrors {
 		mirror.interruptedUploader = nil

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -168,25 +168,25 @@ func TestBacklogIsBoundedExactlyUnderConcurrentRuns(t *testing.T) {
 		mirror.Pause()
 	}
 	const runCount = 3 * maxUncertifiedEntries
-	leader, acceptedCount, refusedCount := s.startFillerProcess().DialLeader(s.sequencers.listNames()), 0, 0
+	leader, acceptedCount, rejectedCount := s.startFillerProcess().DialLeader(s.sequencers.listNames()), 0, 0
 	for index := range runCount {
 		run := &sequencerapi.Run{Shard: uint16(fillerShard + index), Entries: []sequencerapi.RunEntry{s.makeRunEntry(index)}}
 		sequencerapi.Submit.Go(leader, run, callTimeout, func(_ *sequencerapi.SubmitReply, err error) {
 			if err == nil {
 				acceptedCount++
 			} else if errors.Is(err, rpc.ErrOverloaded) {
-				refusedCount++
+				rejectedCount++
 			}
 		})
 	}
 	s.run(2 * callTimeout)
-	if acceptedCount != maxUncertifiedEntries || refusedCount != runCount-acceptedCount {
-		t.Errorf("%d of %d runs of one entry were accepted and %d refused, with a limit of %d", acceptedCount, runCount, refusedCount, maxUncertifiedEntries)
+	if acceptedCount != maxUncertifiedEntries || rejectedCount != runCount-acceptedCount {
+		t.Errorf("%d of %d runs of one entry were accepted and %d refused, with a limit of %d", acceptedCount, runCount, rejectedCount, maxUncertifiedEntries)
 	}
 }
 
 // https://github.com/etcd-io/etcd/issues/741
-func TestDeposedShardLeaderAnswersNothingFromStaleState(t *testing.T) {
+func TestDeposedShardLeaderServesNothingFromStaleState(t *testing.T) {
 	s := startScenario(t)
 	var account *shardapi.Account
 	var ready *order

@@ -4,8 +4,8 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )

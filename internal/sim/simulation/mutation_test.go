@@ -52,16 +52,16 @@ func listMutations() []mutation {
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
 		{
-			"floor from all but one replica at once", "raftgroup/restart.go", "silentCount := len(rule.listSilentPeers())",
-			`if s.restart.fenceTerm == 0 && len(rule.listSilentPeers()) == 1 && rule.summarizeRound().hasEntries {
+			"floor from all but one replica at once", "raftgroup/restart.go", "unresponsiveCount := len(rule.listUnresponsivePeers())",
+			`if s.restart.fenceTerm == 0 && len(rule.listUnresponsivePeers()) == 1 && rule.summarizeRound().hasEntries {
 				rule.setFloor(new(rule.summarizeRound().highest), false)
 				return
 			}
-			silentCount := len(rule.listSilentPeers())`, raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+			unresponsiveCount := len(rule.listUnresponsivePeers())`, raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
 		},
 		{
 			"floor from all but one replica without a fence", "raftgroup/restart.go", "if rule.fenceTerm != 0 {", "if true {",
-			raftTests, "TestSilentLeaderCommitsNothing", "error = <nil>",
+			raftTests, "TestUnresponsiveLeaderCommitsNothing", "error = <nil>",
 		},
 		{
 			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",
@@ -69,11 +69,11 @@ func listMutations() []mutation {
 		},
 		{
 			"floor never lowered", "raftgroup/restart.go", "highest.Last.Compare(rule.floor) < 0", "false",
-			raftTests, "TestFloorIsLowered", "timeout of",
+			raftTests, "TestMinimumPositionIsLowered", "timeout of",
 		},
 		{
 			"votes below the floor", "raftgroup/restart.go", "return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.floor) >= 0", "return true",
-			raftTests, "TestReplicaBelowItsFloor", "lacks a committed command",
+			raftTests, "TestReplicaBelowItsMinimumPosition", "lacks a committed command",
 		},
 		{
 			"read without confirmation", "raftgroup/replica.go", "err = r.session.proposals.enqueueRead(done)", "r.config.Loop.Post(func() { done(nil) })",
@@ -134,15 +134,15 @@ func listRollbackMutations() []mutation {
 	return []mutation{
 		{"a restored history counts as checked", history, "id != 0 && id == s.state.GetCheckedHistoryID()", "id != 0 && s.state.GetCheckedHistoryID() != 0", ".", seeds, "no fork violated"},
 		{"an override keeps the checked history", "sequencer/state/machine.go", "m.getEndSerial(), 0", "m.getEndSerial(), m.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
-		{"silent mirrors count as consent", history, "len(d.listAwaitedNodes()) == 0 &&", "d.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyASilentMirror", "no fork violated"},
-		{"silent readers lose a revocation", history, "range d.history.readerErrors {", "range d.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "ready without the revocation"},
+		{"silent mirrors count as consent", history, "len(d.listAwaitedNodes()) == 0 &&", "d.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyAnUnresponsiveMirror", "no fork violated"},
+		{"silent readers lose a revocation", history, "range d.history.readerErrors {", "range d.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyAnUnresponsiveReader", "ready without the revocation"},
 		{"silent readers count as consent", history, "range d.history.readerErrors {", "range d.history.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "api/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", sequencerTests, "TestPendingCheckpointOfALaterLog", "has halted"},
 		{"seals signed without a record", records, "sizes.Seal.Size <= r.getRecordedSize(log.Number)", "true", ".", "TestCheckpointThatNoMirror", "no fork violated"},
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
 		{"seal records ignored", history, "d.checkHeldSeals()", "history.seals = nil", sequencerTests, "TestCheckpointInFlight", "has halted"},
 		{"no read after the record", records, "r.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
-		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorFloorsFollow", "liveness violated"},
+		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorMinimumSizesFollow", "liveness violated"},
 		{"later logs ignored", history, "int(logNumber)-int(d.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
 		{"closed logs ignored", "sequencer/rollback_closedlogs.go", "&& number > 1", "&& false", ".", "TestBackupWithAnUncommittedMove", "(events|I7) violated"},
 		{"waiver replaces the quorum", history, "== 0 && d.hasMirrorQuorum()", "== 0 || len(history.waiver.MirrorIDs) > 0", sequencerTests, "TestWaiverDoesNotReplace", "expected a wait"},
@@ -152,7 +152,7 @@ func listRollbackMutations() []mutation {
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "is not closed"},
 		{"restored entries never claimed", "sequencer/state/runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", ".", seeds, "I5 violated"},
 		{"returned revocations not repeated", "reader/closedlogs.go", "if event.IsDeferrable(certifiedEnd) {", "if false {", sequencerTests, "TestReturnedReaderHasLost", "has the revocation"},
-		{"events of another history kept", "reader/closedlogs.go", "if !progress.lacksEvents {", "if true {", sequencerTests, "TestReturnedReaderWithoutARevocation", "ready without the revocation"},
+		{"events of another history kept", "reader/closedlogs.go", "if !progress.isMissingEvents {", "if true {", sequencerTests, "TestReturnedReaderWithoutARevocation", "ready without the revocation"},
 	}
 }
 

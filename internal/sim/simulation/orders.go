@@ -64,7 +64,7 @@ func (c *client) observeOrder(o *order, minimumProgress int, state *shardapi.Ord
 		c.audit.recordValid(&o.expectation, state.Serial)
 	default:
 		c.audit.recordFailed(&o.expectation)
-		if problem := state.DescribeRefusal(); problem.Status >= http.StatusInternalServerError {
+		if problem := state.DescribeRejection(); problem.Status >= http.StatusInternalServerError {
 			c.report("final answer", "finalizing %s again gives status %d, which clients retry", o.name, problem.Status)
 		}
 	}
@@ -121,14 +121,14 @@ func (c *client) finalizeOrder(o *order, done func()) {
 			done()
 			return
 		}
-		callUntilAnswered(c, shardapi.GetOrder, &shardapi.OrderRequest{ID: o.id, WaitMilliseconds: 1000}, poll)
+		callUntilResponse(c, shardapi.GetOrder, &shardapi.OrderRequest{ID: o.id, WaitMilliseconds: 1000}, poll)
 	}
 	callWithTimestamp(c, shardapi.FinalizeOrder, func(now time.Time) *shardapi.FinalizeRequest { return c.makeFinalization(o, now) }, poll)
 }
 
 func (c *client) rereadOrder(o *order) {
 	if minimumProgress := o.progress; minimumProgress > 0 {
-		callUntilAnswered(c, shardapi.GetOrder, &shardapi.OrderRequest{ID: o.id}, func(reply *shardapi.OrderReply) {
+		callUntilResponse(c, shardapi.GetOrder, &shardapi.OrderRequest{ID: o.id}, func(reply *shardapi.OrderReply) {
 			c.observeOrder(o, minimumProgress, reply.State)
 		})
 	}

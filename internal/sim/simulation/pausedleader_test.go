@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -242,7 +242,7 @@ func (w *accountWriter) changeAccount() {
 	w.lastNumber++
 	changed := w.account
 	changed.Contact = []string{strconv.Itoa(w.lastNumber)}
-	callUntilAnswered(w.client, shardapi.UpdateAccount, &changed, func(reply *shardapi.AccountReply) {
+	callUntilResponse(w.client, shardapi.UpdateAccount, &changed, func(reply *shardapi.AccountReply) {
 		if w.account = *reply.Account; getChangeNumber(reply.Account) == w.lastNumber {
 			w.acknowledgedNumber = w.lastNumber
 			w.changeCount++
@@ -262,7 +262,7 @@ func (w *accountWriter) sendStaleRequests(leader *node) {
 		}
 	}
 	shardapi.GetAccount.Go(caller, &shardapi.AccountRequest{ID: w.account.ID}, callTimeout, check)
-	w.process.After(w.DrawDuration(50*time.Millisecond), func() {
+	w.process.After(w.SampleDuration(50*time.Millisecond), func() {
 		for version := range w.account.Version - 1 {
 			shardapi.UpdateAccount.Go(caller, &shardapi.Account{ID: w.account.ID, Version: version}, callTimeout, check)
 		}

@@ -3,10 +3,10 @@ package simulation
 import (
 	"fmt"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/api/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -39,7 +39,7 @@ func serveSealRecords(p *simenv.Process, getHead func() sequencerapi.Head) {
 // stopReaders makes one or all of the recording readers unavailable.
 func (f *faultInjector) stopReaders(*node) {
 	for _, machine := range f.recordingReaders[f.Random.IntN(recordingReaderCount):] {
-		if f.DrawChance(0.5) {
+		if f.SampleChance(0.5) {
 			machine.Pause()
 			f.after(maxFaultLength, machine.Resume)
 		} else {

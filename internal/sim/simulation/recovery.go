@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -72,9 +72,9 @@ func (c *cluster) runRecoveries() {
 func (r *recovery) injectFaults(event func()) {
 	faults := startFaults(r.cluster, listTransientFaultKinds())
 	faults.backups = r.backups
-	r.run(r.DrawDuration(maxFaultLength))
+	r.run(r.SampleDuration(maxFaultLength))
 	event()
-	r.run(r.DrawDuration(maxFaultLength))
+	r.run(r.SampleDuration(maxFaultLength))
 	faults.stop()
 }
 
@@ -95,19 +95,19 @@ func (r *recovery) recoverFromLoss(g *group) {
 		r.After(operatorInterval, func() { r.operate(g, &stableCount) })
 	})
 	stableCount = 0 // A shard may notice its loss only once it reaches the sequencer.
-	r.waitForGroup(g, "serves again", func() bool { return stableCount > 2 && r.isSequencerAnswering() })
+	r.waitForGroup(g, "serves again", func() bool { return stableCount > 2 && r.isSequencerResponding() })
 	stableCount = 0
 	r.waitForGroup(g, "keeps serving", func() bool { return stableCount > 1 })
 	g.isRecovering = false
 	r.logger.Info("recovered from a loss", "group", g.name)
 	for _, o := range r.orders {
-		if o.isAtRisk && o.progress >= orderValidated && r.DrawChance(0.5) {
+		if o.isAtRisk && o.progress >= orderValidated && r.SampleChance(0.5) {
 			r.finalizeOrder(o, func() {}) // A client that finds its order ready again.
 		}
 	}
 
 	r.injectFaults(func() { r.returnDisks(g, earlierDisks) })
-	r.waitForGroup(g, "has caught up", func() bool { return g.isReady() && r.isSequencerAnswering() })
+	r.waitForGroup(g, "has caught up", func() bool { return g.isReady() && r.isSequencerResponding() })
 	if !r.isHalted() {
 		for _, o := range r.orders {
 			r.rereadOrder(o)
@@ -172,7 +172,7 @@ func (r *recovery) overrideWaits(g *group) (hasOverridden bool) {
 		isWaiting := strings.Contains(reason, "to report their logs") || strings.Contains(reason, "to the floor")
 		if p := n.Process(); p != nil && !n.isAbsent && (strings.Contains(reason, raftgroup.OverrideAdvice) || hasAbsentNode && isWaiting) {
 			p.Post(n.replica.OverrideFloor)
-			if hasOverridden = true; !hasAbsentNode && r.DrawChance(0.6) {
+			if hasOverridden = true; !hasAbsentNode && r.SampleChance(0.6) {
 				break
 			}
 		}
@@ -194,7 +194,7 @@ func (g *group) isReady() bool {
 	})
 }
 
-func (c *cluster) isSequencerAnswering() bool {
+func (c *cluster) isSequencerResponding() bool {
 	leader := c.sequencers.findLeader()
 	return leader != nil && (leader.sequencer.Status().Ready || c.isHalted())
 }
@@ -210,7 +210,7 @@ func (n *node) restartWithDisk(disk *simenv.Disk, isAbsent bool) {
 	n.Start()
 }
 
-func (r *recovery) drawBackup(n *node) *simenv.Disk {
+func (r *recovery) sampleBackup(n *node) *simenv.Disk {
 	return r.backups[n][r.Random.IntN(len(r.backups[n]))].Clone()
 }
 
@@ -222,18 +222,18 @@ func (c *cluster) shuffleNodes(g *group) []*node {
 
 // restoreOneBackup sometimes starts the restored replica alone at first, as the runbook does.
 func (r *recovery) restoreOneBackup(g *group) {
-	nodes, isAlone := r.shuffleNodes(g), r.DrawChance(0.5)
-	nodes[0].restartWithDisk(r.drawBackup(nodes[0]), false)
+	nodes, isAlone := r.shuffleNodes(g), r.SampleChance(0.5)
+	nodes[0].restartWithDisk(r.sampleBackup(nodes[0]), false)
 	for _, n := range nodes[1:] {
 		if n.restartWithDisk(simenv.NewDisk(), isAlone); isAlone {
-			r.After(operatorInterval+r.DrawDuration(operatorInterval), func() { n.restartWithDisk(n.Disk, false) })
+			r.After(operatorInterval+r.SampleDuration(operatorInterval), func() { n.restartWithDisk(n.Disk, false) })
 		}
 	}
 }
 
 func (r *recovery) restoreAllReplicas(g *group) {
 	for _, n := range g.nodes {
-		n.restartWithDisk(r.drawBackup(n), false)
+		n.restartWithDisk(r.sampleBackup(n), false)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )
@@ -161,7 +161,7 @@ func (s *entrySource) submitRun() {
 		if err == nil {
 			s.next = int(reply.NextSequence)
 		}
-		s.process.After(s.DrawDuration(maxThinkTime), s.submitRun)
+		s.process.After(s.SampleDuration(maxThinkTime), s.submitRun)
 	})
 }
 
@@ -186,7 +186,7 @@ func (s *entrySource) awaitOutcome() {
 }
 
 func (a *rollbackAuditor) revokeCertificates(process *simenv.Process, leader rpc.Caller) {
-	process.After(a.DrawDuration(time.Second), func() {
+	process.After(a.SampleDuration(time.Second), func() {
 		if serials := a.sources[0].serials; len(serials) > 0 && !a.isStopping {
 			request := &sequencerapi.RevokeRequest{Serial: serials[a.Random.IntN(len(serials))]}
 			sequencerapi.Revoke.Go(leader, request, time.Second, func(*sequencerapi.RevokeReply, error) {})
@@ -224,7 +224,7 @@ func (a *rollbackAuditor) startReader(p *simenv.Process) (stop func()) {
 }
 
 func (a *rollbackAuditor) followSequencer(p *simenv.Process, leader rpc.Caller) {
-	repeat := func() { p.After(a.DrawDuration(monitorInterval), func() { a.followSequencer(p, leader) }) }
+	repeat := func() { p.After(a.SampleDuration(monitorInterval), func() { a.followSequencer(p, leader) }) }
 	sequencerapi.GetHead.Go(leader, &sequencerapi.HeadRequest{}, time.Second, func(head *sequencerapi.Head, err error) {
 		if err != nil {
 			repeat()

@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )
@@ -138,7 +138,7 @@ type rollbackRun struct {
 }
 
 func startRollbackRun(c *cluster, hasArchive bool) *rollbackRun {
-	selected := drawShape(c.Random)
+	selected := sampleShape(c.Random)
 	selected.hasArchive = hasArchive
 	return startShapedRollbackRun(c, selected)
 }
@@ -225,7 +225,7 @@ func (r *rollbackRun) RoundTrip(request *http.Request) (*http.Response, error) {
 // stopFor starts machine again after a random part of limit. Of overlapping stops, the one that ends last counts.
 func (r *rollbackRun) stopFor(machine *simenv.Machine, limit time.Duration) {
 	machine.Kill()
-	absence := r.DrawDuration(limit)
+	absence := r.SampleDuration(limit)
 	r.absentUntil = max(r.absentUntil, r.Elapsed()+absence)
 	r.startTimes[machine] = max(r.startTimes[machine], r.Elapsed()+absence)
 	r.After(absence, func() {
@@ -251,14 +251,14 @@ func (r *rollbackRun) runNormally() {
 			request := &sequencerapi.NextLogRequest{LogNumber: leader.sequencer.Status().LogNumber}
 			_, _ = sequencerapi.MoveToNextLog.Call(r.operator.Sequencer, request, 30*time.Second) // It may time out.
 		}
-		r.runUntilViolation(r.DrawDuration(2 * time.Second))
+		r.runUntilViolation(r.SampleDuration(2 * time.Second))
 		r.backups = append(r.backups, r.takeBackup())
-		if r.DrawChance(0.5) {
-			r.runUntilViolation(r.DrawDuration(2 * time.Second))
+		if r.SampleChance(0.5) {
+			r.runUntilViolation(r.SampleDuration(2 * time.Second))
 		}
 		r.Heal()
 	}
-	r.runUntilViolation(r.DrawDuration(time.Second))
+	r.runUntilViolation(r.SampleDuration(time.Second))
 }
 
 func (r *rollbackRun) takeBackup() map[*node]*simenv.Disk {
@@ -290,11 +290,11 @@ func (r *rollbackRun) signForOneMirror() (witness *node) {
 			r.Isolate(n.Name)
 		}
 	}
-	r.runUntilViolation(r.DrawDuration(maxMessageDelay))
+	r.runUntilViolation(r.SampleDuration(maxMessageDelay))
 	logIndex := max(r.highestLogNumber, 1) - 1
 	size := witness.mirror.Status().Logs[logIndex].PendingSize
 	r.RunUntil(time.Second, func() bool { return witness.mirror.Status().Logs[logIndex].PendingSize > size })
-	if r.DrawChance(0.5) {
+	if r.SampleChance(0.5) {
 		r.runUntilViolation(maxMessageDelay)
 	}
 	return witness
@@ -304,7 +304,7 @@ func (r *rollbackRun) signForOneMirror() (witness *node) {
 // Each message then arrives at a random time during or after the recovery.
 func (r *rollbackRun) delayMessages() (release func()) {
 	var held []func()
-	isReaderDelayed := r.DrawChance(0.3)
+	isReaderDelayed := r.SampleChance(0.3)
 	r.Network.Intercept = func(from, to string, deliver func()) bool {
 		isHeld := strings.HasPrefix(from, r.sequencers.name) && (strings.HasPrefix(to, "mirror") || isReaderDelayed && to == rollbackReaderName)
 		if isHeld {
@@ -312,12 +312,12 @@ func (r *rollbackRun) delayMessages() (release func()) {
 		}
 		return isHeld
 	}
-	r.runUntilViolation(r.DrawDuration(time.Second))
+	r.runUntilViolation(r.SampleDuration(time.Second))
 	return func() {
 		r.Network.Intercept = nil
 		for _, deliver := range held {
 			r.counts["delayed message"]++
-			r.After(r.DrawDuration(maxAbsence), deliver)
+			r.After(r.SampleDuration(maxAbsence), deliver)
 		}
 	}
 }
@@ -333,7 +333,7 @@ func (r *rollbackRun) overrideDuringPause(leader *node) {
 			}
 		}
 	})
-	absence := 2*operatorInterval + r.DrawDuration(maxAbsence/2)
+	absence := 2*operatorInterval + r.SampleDuration(maxAbsence/2)
 	r.absentUntil = max(r.absentUntil, r.Elapsed()+absence)
 	r.After(absence, leader.Resume)
 }
@@ -350,25 +350,25 @@ func (r *rollbackRun) loseSequencer() {
 		for _, n := range survivors {
 			r.Isolate(n.Name)
 		}
-		r.runUntilViolation(r.DrawDuration(3 * time.Second))
+		r.runUntilViolation(r.SampleDuration(3 * time.Second))
 		replicas = replicas[len(survivors):]
 	}
-	if r.DrawChance(0.15) {
+	if r.SampleChance(0.15) {
 		r.counts["seal without a reader"]++
 		r.stopFor(r.readerMachine, maxAbsence)
 	}
 	var witness *node
 	releaseMessages := func() {}
-	if r.DrawChance(0.5) {
+	if r.SampleChance(0.5) {
 		witness = r.signForOneMirror()
 		r.Isolate(witness.Name)
 	} else if !r.losesSealRecords {
-		if r.DrawChance(0.5) {
+		if r.SampleChance(0.5) {
 			backup = r.backUpBetweenRounds()
 		}
 		releaseMessages = r.delayMessages()
 	}
-	if leader := r.sequencers.findLeader(); kind == "loss of a majority" && slices.Contains(replicas, leader) && !r.losesSealRecords && r.DrawChance(0.5) {
+	if leader := r.sequencers.findLeader(); kind == "loss of a majority" && slices.Contains(replicas, leader) && !r.losesSealRecords && r.SampleChance(0.5) {
 		replicas = slices.DeleteFunc(replicas, func(n *node) bool { return n == leader })
 		r.overrideDuringPause(leader)
 	}
@@ -387,14 +387,14 @@ func (r *rollbackRun) loseSequencer() {
 	}
 	r.Heal()
 	for index, n := range r.mirrors {
-		if index >= stableMirrorCount && r.DrawChance(0.4) {
+		if index >= stableMirrorCount && r.SampleChance(0.4) {
 			r.stopFor(n.Machine, time.Second)
 			n.Disk = backup[n].Clone()
-		} else if n == witness && r.DrawChance(0.7) || r.DrawChance(0.15) {
+		} else if n == witness && r.SampleChance(0.7) || r.SampleChance(0.15) {
 			r.stopFor(n.Machine, maxAbsence)
 		}
 	}
-	if r.DrawChance(0.3) {
+	if r.SampleChance(0.3) {
 		r.stopFor(r.readerMachine, maxAbsence)
 	}
 	for index, n := range replicas {
@@ -443,9 +443,9 @@ func (r *rollbackRun) endHalt(haltedLog uint16) error {
 	}
 	// A backup of an earlier history may hold a seal of which no other node knows. Only then may entries be lost.
 	r.hadLostSeal = r.hadLostSeal || r.hasLostSeal()
-	if r.DrawChance(0.2) { // The command is interrupted.
+	if r.SampleChance(0.2) { // The command is interrupted.
 		if leader := r.sequencers.findLeader(); leader != nil {
-			r.After(r.DrawDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
+			r.After(r.SampleDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
 		}
 	}
 	r.logger.Info("recover")

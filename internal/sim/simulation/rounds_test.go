@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -94,7 +94,7 @@ func TestRoundWithoutAQuorumIsCertifiedByALaterOne(t *testing.T) {
 func TestRoundsStallAmongRandomFaults(t *testing.T) {
 	for seed := range uint64(20) {
 		result := runShaped(seed+1, nil, func(random *rand.Rand) shape {
-			drawn := drawShape(random)
+			drawn := sampleShape(random)
 			drawn.maxRoundDuration = 100 * time.Millisecond
 			return drawn
 		})
@@ -155,7 +155,7 @@ func (s scenario) startPunctualShard(number uint16, latency time.Duration) {
 	submitRun = func(sequence uint64) {
 		startTime := process.Monotonic()
 		run := &sequencerapi.Run{Shard: number, FirstSequence: sequence, Entries: []sequencerapi.RunEntry{s.makeRunEntry(int(sequence))}}
-		process.After(latency+s.DrawDuration(testRoundInterval/6), func() {
+		process.After(latency+s.SampleDuration(testRoundInterval/6), func() {
 			sequencerapi.Submit.Go(leader, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
 				if err != nil {
 					s.t.Errorf("run %d of shard %d: %v", sequence, number, err)

@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
-func TestMirrorFloorsFollowARestoredSequencer(t *testing.T) {
+func TestMirrorMinimumSizesFollowARestoredSequencer(t *testing.T) {
 	s := startScenario(t)
 	s.run(5 * time.Second)
 	backups, restarted := s.sequencers.cloneDisks(), s.mirrors[:mirrorQuorum]

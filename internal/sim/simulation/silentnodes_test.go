@@ -17,7 +17,7 @@ func isReadyLeader(n *node) bool {
 }
 
 // The log does not grow after the backup, so no mirror can reveal the rollback.
-func TestRevocationThatOnlyASilentReaderHoldsSurvivesARollback(t *testing.T) {
+func TestRevocationThatOnlyAnUnresponsiveReaderStoresSurvivesARollback(t *testing.T) {
 	c := newCluster(1, nil)
 	defer c.Close()
 	r := startRollbackRun(c, false)
@@ -59,7 +59,7 @@ func restoreLastRound(t *testing.T, loseRound func(r *rollbackRun, restore func(
 	}
 }
 
-func TestCheckpointThatOnlyASilentMirrorHoldsGetsNoSecondRoot(t *testing.T) {
+func TestCheckpointThatOnlyAnUnresponsiveMirrorStoresGetsNoSecondRoot(t *testing.T) {
 	restoreLastRound(t, func(r *rollbackRun, restore func()) {
 		witness := r.signForOneMirror()
 		r.Isolate(witness.Name)

@@ -29,9 +29,11 @@ type Result struct {
 }
 
 // Run simulates one seed. Nodes and faults log to logHandler unless it is nil.
-func Run(seed uint64, logHandler slog.Handler) Result { return runShaped(seed, logHandler, drawShape) }
+func Run(seed uint64, logHandler slog.Handler) Result {
+	return runShaped(seed, logHandler, sampleShape)
+}
 
-func runShaped(seed uint64, logHandler slog.Handler, drawShape func(*rand.Rand) shape) (result Result) {
+func runShaped(seed uint64, logHandler slog.Handler, sampleShape func(*rand.Rand) shape) (result Result) {
 	c := newCluster(seed, logHandler)
 	defer func() {
 		if value := recover(); value != nil {
@@ -40,7 +42,7 @@ func runShaped(seed uint64, logHandler slog.Handler, drawShape func(*rand.Rand) 
 		result = Result{c.violation, c.TraceHash(), c.counts}
 		c.Close()
 	}()
-	drawn := drawShape(c.Random)
+	drawn := sampleShape(c.Random)
 	drawn.hasArchive = seed >= FirstArchiveSeed
 	if c.build(drawn); drawn.hasArchive {
 		c.runArchiveSeed(seed)
@@ -51,7 +53,7 @@ func runShaped(seed uint64, logHandler slog.Handler, drawShape func(*rand.Rand) 
 		return result
 	}
 	workload, faults := startWorkload(c), startFaults(c, listFaultKinds())
-	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
+	c.run(minFaultDuration + c.SampleDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
 	workload.stop()
 	c.checkRecovery(workload.isFinished)

@@ -8,8 +8,8 @@ import (
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/sim/simhttp"
 )
@@ -27,8 +27,8 @@ func dialAll(process *simenv.Process, names []string) (callers []rpc.Caller) {
 func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient.Transport {
 	return simhttp.Transport{
 		From: process, To: target.Name, GetHandler: func() http.Handler { return target.mirror },
-		DrawInterruption: func() bool {
-			isInterrupted := c.DrawChance(c.Network.LossProbability) || process == target.interruptedUploader
+		SampleInterruption: func() bool {
+			isInterrupted := c.SampleChance(c.Network.LossProbability) || process == target.interruptedUploader
 			if isInterrupted {
 				c.counts["interrupted upload"]++
 			}

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -30,13 +30,13 @@ func newClient(c *cluster) *client {
 	return &client{cluster: c, process: machine.Process()}
 }
 
-// callUntilAnswered repeats an idempotent call. Each attempt starts at a random replica, so that
+// callUntilResponse repeats an idempotent call. Each attempt starts at a random replica, so that
 // deposed leaders receive requests too.
-func callUntilAnswered[Request, Reply any](c *client, method *rpc.Method[Request, Reply], request *Request, done func(*Reply)) {
+func callUntilResponse[Request, Reply any](c *client, method *rpc.Method[Request, Reply], request *Request, done func(*Reply)) {
 	repeatCall(c, method, func() *Request { return request }, done)
 }
 
-// callWithTimestamp is callUntilAnswered for a request that build stamps with the clock of a frontend. The subscriber
+// callWithTimestamp is callUntilResponse for a request that build stamps with the clock of a frontend. The subscriber
 // starts again, at either frontend, if an attempt fails with a timestamp that is far from the true time.
 func callWithTimestamp[Request, Reply any](c *client, method *rpc.Method[Request, Reply], build func(now time.Time) *Request, done func(*Reply)) {
 	var request *Request
@@ -51,7 +51,7 @@ func callWithTimestamp[Request, Reply any](c *client, method *rpc.Method[Request
 }
 
 func (c *client) readFrontendClock() time.Time {
-	if c.DrawChance(0.5) {
+	if c.SampleChance(0.5) {
 		return c.Now().Add(c.frontendOffset)
 	}
 	return c.Now()
@@ -80,12 +80,12 @@ func repeatCall[Request, Reply any](c *client, method *rpc.Method[Request, Reply
 func (c *client) createAccount(number byte, done func(*shardapi.Account)) {
 	account := &shardapi.Account{ID: shardapi.AccountID{2: number}, Thumbprint: shardapi.Thumbprint{number}}
 	claim := &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: shardapi.KeyClaim{Account: account.ID}, NewAccount: account}
-	callUntilAnswered(c, shardapi.ClaimKey, claim, func(*shardapi.KeyClaim) { done(account) })
+	callUntilResponse(c, shardapi.ClaimKey, claim, func(*shardapi.KeyClaim) { done(account) })
 }
 
 func (c *client) deactivateAccount(account shardapi.Account, done func()) {
 	account.Deactivated = true
-	callUntilAnswered(c, shardapi.UpdateAccount, &account, func(reply *shardapi.AccountReply) {
+	callUntilResponse(c, shardapi.UpdateAccount, &account, func(reply *shardapi.AccountReply) {
 		c.checkDeactivated(reply)
 		done()
 	})
@@ -110,7 +110,7 @@ func startWorkload(c *cluster) *workload {
 	for number := range byte(subscriberCount) {
 		w.createAccount(number+1, w.runSubscriber)
 	}
-	if c.DrawChance(0.25) {
+	if c.SampleChance(0.25) {
 		w.filler = startFiller(c)
 	}
 	return w
@@ -121,9 +121,9 @@ func (w *workload) runSubscriber(account *shardapi.Account) {
 	if w.stopped {
 		return
 	}
-	if account != nil && w.DrawChance(0.05) {
+	if account != nil && w.SampleChance(0.05) {
 		w.deactivateAccount(*account, func() {
-			callUntilAnswered(w.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, w.checkDeactivated)
+			callUntilResponse(w.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, w.checkDeactivated)
 		})
 		return
 	}
@@ -133,13 +133,13 @@ func (w *workload) runSubscriber(account *shardapi.Account) {
 	}
 	w.prepareOrder(accountID, func(o *order) {
 		w.rereadOrder(w.orders[w.Random.IntN(len(w.orders))])
-		if w.DrawChance(0.3) {
+		if w.SampleChance(0.3) {
 			w.finalizeOrder(o, func() {}) // A second frontend, with another entry.
 		}
-		if w.DrawChance(0.85) { // The others stay ready until they expire.
+		if w.SampleChance(0.85) { // The others stay ready until they expire.
 			w.finalizeOrder(o, func() { w.rereadOrder(o) })
 		}
-		w.process.After(w.DrawDuration(maxThinkTime), func() { w.runSubscriber(account) })
+		w.process.After(w.SampleDuration(maxThinkTime), func() { w.runSubscriber(account) })
 	})
 }
 

@@ -68,7 +68,7 @@ func newNonceTable[Point curvePoint[Point]](curve elliptic.Curve, newPoint func(
 
 	// A new key is an earlier one plus a random nonce, which costs one point addition instead of a multiplication.
 	walks := sync.Pool{New: func() any {
-		_, start := derivePair(drawSeed())
+		_, start := derivePair(sampleSeed())
 		return &start
 	}}
 	table.generatePair = func() (scalar, []byte) {

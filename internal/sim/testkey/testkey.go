@@ -58,7 +58,7 @@ func (f *Factory) GenerateKey(keyType Type) (crypto.Signer, error) {
 	case keyType == P384 && !f.StandardECDSA:
 		return f.p384().generateKey(), nil
 	}
-	return f.DeriveKey(keyType, drawSeed())
+	return f.DeriveKey(keyType, sampleSeed())
 }
 
 // DerivePublicKey returns the SubjectPublicKeyInfo of the result of DeriveKey.
@@ -70,7 +70,7 @@ func (f *Factory) DerivePublicKey(keyType Type, seed [32]byte) ([]byte, error) {
 	return MarshalPublicKey(key)
 }
 
-func drawSeed() (seed [32]byte) {
+func sampleSeed() (seed [32]byte) {
 	for offset := 0; offset < len(seed); offset += 8 {
 		binary.BigEndian.PutUint64(seed[offset:], rand.Uint64())
 	}

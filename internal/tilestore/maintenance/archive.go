@@ -9,8 +9,8 @@ import (
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
-// maxProbedDamage is the number of damaged segments at which the search for more waits for their repair.
-const maxProbedDamage = 128
+// maxProbedCorruption is the number of damaged segments at which the search for more waits for their repair.
+const maxProbedCorruption = 128
 
 // offloadInput changes whenever another segment may be due for the archive.
 type offloadInput struct{ sealedSize, publishedSegment, landmarkSegment, repairCount uint64 }
@@ -39,7 +39,7 @@ func (m *logMaintainer) offloadSegments(ctx context.Context) error {
 // are archived oldest first, so the search ends at the newest object that exists.
 func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
 	start := m.Store.MinimumIndex() / m.Store.SegmentSize()
-	for ; start < m.unprobedEnd && len(m.Store.CorruptSegments()) < maxProbedDamage; m.unprobedEnd-- {
+	for ; start < m.unprobedEnd && len(m.Store.CorruptSegments()) < maxProbedCorruption; m.unprobedEnd-- {
 		number := m.unprobedEnd - 1
 		if m.Store.HasSegmentFile(number) {
 			continue
@@ -61,7 +61,7 @@ func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
 func (m *logMaintainer) probeArchive(ctx context.Context, now time.Time) error {
 	start, end := m.Store.MinimumIndex()/m.Store.SegmentSize(), m.Store.FirstLocalIndex()/m.Store.SegmentSize()
 	isDue := now.Sub(m.lastProbe).Abs() >= scrubInterval
-	for ; start < end && (isDue || m.isLossSuspected && len(m.Store.CorruptSegments()) < maxProbedDamage); isDue = false {
+	for ; start < end && (isDue || m.isLossSuspected && len(m.Store.CorruptSegments()) < maxProbedCorruption); isDue = false {
 		m.lastProbe = now
 		m.probeCursor++
 		number := start + m.probeCursor%(end-start)

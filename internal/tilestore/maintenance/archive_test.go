@@ -78,7 +78,7 @@ func TestLostObjectsAreFoundWithoutAClientAndReplaced(t *testing.T) {
 	}
 }
 
-func TestSilentArchiveDelaysNoRepair(t *testing.T) {
+func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
 	entries, archive, signer, fs := storetest.NewEntries(t, 2*segmentSize), &storetest.Archive{}, newSigner(t), vfs.NewMem()
 	log := Log{
 		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{FS: fs, Archive: archive}, entries),

@@ -18,8 +18,8 @@ import (
 const (
 	// maxStallPassCount outlasts the longest delay between two attempts of the CA's uploader.
 	maxStallPassCount = 3
-	// silentSourceTimeout is how long a source that may hold the last copy of some entries can be down before they are skipped.
-	silentSourceTimeout = 10 * time.Minute
+	// unresponsiveSourceTimeout is how long a source that may hold the last copy of some entries can be down before they are skipped.
+	unresponsiveSourceTimeout = 10 * time.Minute
 	// shortestRetention is the least Policy.Retention of any node.
 	shortestRetention = 35 * 24 * time.Hour
 )
@@ -42,7 +42,7 @@ func (m *logMaintainer) catchUp(ctx context.Context, now time.Time) error {
 	if sealedSize := m.getSealedSize(); 0 < pending.Size && pending.Size < sealedSize {
 		err = errors.Join(err, m.advancePending(ctx, sealedSize))
 	}
-	if floor := m.Mirror.GetAbandonedFloor(); floor > 0 && pending.Size <= floor { // A larger one needs discard-pending.
+	if floor := m.Mirror.GetAbandonedMinimumSize(); floor > 0 && pending.Size <= floor { // A larger one needs discard-pending.
 		err = errors.Join(err, m.completeAbandonedLog(ctx, floor))
 	}
 	return err
@@ -77,15 +77,15 @@ func (m *logMaintainer) fetchNextSegment(ctx context.Context, now time.Time, pen
 		m.lastSize = end // Unless the CA uploads more, the next pass continues.
 		return m.Store.Sync()
 	case len(pruned) > 0 && !pruned[0].isPeer:
-		return m.skipPruned(ctx, now, pruned, cosigned, findSilence(err))
+		return m.skipPruned(ctx, now, pruned, cosigned, findUnresponsiveness(err))
 	case !hasSource && errors.Is(err, errSourceBehind):
 		return nil // The segment is not published yet.
 	}
 	return err
 }
 
-// findSilence returns the first error of trySources that leaves open whether a source has the entries.
-func findSilence(err error) error {
+// findUnresponsiveness returns the first error of trySources that leaves open whether a source has the entries.
+func findUnresponsiveness(err error) error {
 	joined, _ := errors.AsType[interface {
 		error
 		Unwrap() []error
@@ -171,8 +171,8 @@ func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources [
 			m.Store.Size(), end, len(peers), requiredCount)
 	}
 	m.firstSkipAttempt = cmp.Or(m.firstSkipAttempt, time.Now()) // monotonic, unlike now
-	if silence != nil && time.Since(m.firstSkipAttempt) < silentSourceTimeout && (len(peers) == 0 || m.mayRetain(ctx, now, lowest, end)) {
-		return fmt.Errorf("waiting up to %v for a source that may still have the entries below index %d: %w", silentSourceTimeout, end, silence)
+	if silence != nil && time.Since(m.firstSkipAttempt) < unresponsiveSourceTimeout && (len(peers) == 0 || m.mayRetain(ctx, now, lowest, end)) {
+		return fmt.Errorf("waiting up to %v for a source that may still have the entries below index %d: %w", unresponsiveSourceTimeout, end, silence)
 	}
 	m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", m.Store.Size(), "minimum_index", end, "peer_count", len(peers))
 	m.lastSize = end

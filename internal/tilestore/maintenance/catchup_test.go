@@ -145,13 +145,13 @@ func TestMirrorThatRetainsEntriesWaitsForASilentSource(t *testing.T) {
 			}
 		}
 		state := c.maintainer.logs[c.log.Origin]
-		state.firstSkipAttempt = state.firstSkipAttempt.Add(-silentSourceTimeout)
+		state.firstSkipAttempt = state.firstSkipAttempt.Add(-unresponsiveSourceTimeout)
 		_ = c.runPasses(1)
 		c.mirror.WaitForResult(prunedLogSize)
 	}
 }
 
-func TestDamageThatTheCAHasPrunedDoesNotStopAMirror(t *testing.T) {
+func TestCorruptionThatTheCAHasPrunedDoesNotStopAMirror(t *testing.T) {
 	for segment, expectReady := range map[string]bool{"0000000000001.seg": true, "0000000000006.seg": false} {
 		c := startPrunedCA(t, prunedLogSize-5)
 		c.mirror.WaitForResult(prunedLogSize)

@@ -47,7 +47,7 @@ func TestOneScrubFindsAllDeletedSegments(t *testing.T) {
 }
 
 // The store of an earlier release has no record of its archived segments.
-func TestSegmentsDeletedBeforeTheStartAreFoundOnceTheArchiveAnswers(t *testing.T) {
+func TestSegmentsDeletedBeforeTheStartAreFoundOnceTheArchiveResponds(t *testing.T) {
 	for _, deleted := range [][]uint64{nil, {5, 8}, {4, 5, 6, 7, 8, 9}} {
 		archive := &storetest.Archive{}
 		options := tilestore.Options{FS: vfs.NewMem(), Archive: archive}

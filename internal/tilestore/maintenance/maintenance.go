@@ -74,13 +74,13 @@ type Mirror interface {
 	// AdoptCheckpoint makes checkpoint, whose tree starts with the first prefixSize stored entries, the
 	// pending one, if that is among those entries.
 	AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefixSize uint64) error
-	// TolerateDamage says that the CA has pruned the first segmentCount segments, and that no other copy
+	// TolerateCorruption says that the CA has pruned the first segmentCount segments, and that no other copy
 	// supplies the damaged ones among them.
-	TolerateDamage(segmentCount uint64)
+	TolerateCorruption(segmentCount uint64)
 	// RepairFromUpload makes the CA upload the full tiles of entries [start, end) again, for repair to read in order.
 	RepairFromUpload(ctx context.Context, start, end uint64, repair func(tilestore.BundleSource) error) error
-	// GetAbandonedFloor returns the floor of a closed log if the mirror is below it and the CA lacks its entries, and otherwise 0.
-	GetAbandonedFloor() uint64
+	// GetAbandonedMinimumSize returns the floor of a closed log if the mirror is below it and the CA lacks its entries, and otherwise 0.
+	GetAbandonedMinimumSize() uint64
 	// CosignCheckpoint cosigns a checkpoint of the CA whose entries are stored, as the end of an upload does.
 	CosignCheckpoint(checkpoint *mtc.SignedCheckpoint) error
 }

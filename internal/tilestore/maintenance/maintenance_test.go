@@ -70,7 +70,7 @@ func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
 	}
 }
 
-func TestFailedScrubDoesNotHoldUpPruning(t *testing.T) {
+func TestFailedScrubDoesNotDelayPruning(t *testing.T) {
 	log, maintainer := createLogWithoutSegment1(t), newMaintainer(Policy{Retention: 35 * day})
 	if err := maintainer.maintainLog(t.Context(), log, getTime(0)); err != nil {
 		t.Fatal(err)
@@ -186,7 +186,7 @@ func newSigner(t *testing.T) *mtc.Signer {
 	return signer
 }
 
-func TestDamagedBundleOfTheTailFileIsRepaired(t *testing.T) {
+func TestCorruptBundleOfTheTailFileIsRepaired(t *testing.T) {
 	entries, signer, fs := storetest.NewEntries(t, tilestore.TileWidth), newSigner(t), vfs.NewMem()
 	store := testutil.Must(tilestore.Open(tilestore.Options{FS: fs, Directory: storetest.Directory, ResidentBytes: 1}))
 	defer store.Close()
@@ -203,7 +203,7 @@ func TestDamagedBundleOfTheTailFileIsRepaired(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
-func TestScrubFindsDamageAndRepairSkipsBadSources(t *testing.T) {
+func TestScrubFindsCorruptionAndRepairSkipsBadSources(t *testing.T) {
 	entries, fs := storetest.NewEntries(t, 3*segmentSize), vfs.NewMem()
 	forkedEntries := slices.Clone(entries)
 	forkedEntries[300] = mtc.NullEntry()

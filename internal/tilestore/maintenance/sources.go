@@ -144,7 +144,7 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 		firstErr = cmp.Or(firstErr, err)
 	}
 	if m.Mirror != nil {
-		m.Mirror.TolerateDamage(m.lostCount)
+		m.Mirror.TolerateCorruption(m.lostCount)
 	}
 	return firstErr
 }

@@ -38,7 +38,7 @@ func TestRepairNeedsNoCheckpointOfItsSource(t *testing.T) {
 	storetest.RequireEntries(t, log.Store, entries)
 }
 
-func createDamagedLog(t *testing.T, origin string, signer *mtc.Signer, sourceURLs ...string) Log {
+func createCorruptLog(t *testing.T, origin string, signer *mtc.Signer, sourceURLs ...string) Log {
 	log := createLogWithoutSegment1(t)
 	log.Origin, log.Verifier, log.SourceURLs = origin, signer.Verifier(), sourceURLs
 	if err := log.Store.CheckSegment(1); !errors.Is(err, tilestore.ErrCorrupt) {
@@ -47,14 +47,14 @@ func createDamagedLog(t *testing.T, origin string, signer *mtc.Signer, sourceURL
 	return log
 }
 
-func TestSilentSourcesOfOneCADelayNoRepairOfAnother(t *testing.T) {
+func TestUnresponsiveSourcesOfOneCADelayNoRepairOfAnother(t *testing.T) {
 	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
 	defer silent.Close()
 	signer, intact := newSigner(t), storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize))
 	otherSigner := testutil.Must(mtc.NewSigner(testutil.Must(mtc.ParseTrustAnchorID("32473.2")), testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded))))
 	logs := []Log{
-		createDamagedLog(t, "silent", otherSigner, slices.Repeat([]string{silent.URL}, 7)...),
-		createDamagedLog(t, testOrigin, signer, startSource(t, intact, signer)),
+		createCorruptLog(t, "silent", otherSigner, slices.Repeat([]string{silent.URL}, 7)...),
+		createCorruptLog(t, testOrigin, signer, startSource(t, intact, signer)),
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup

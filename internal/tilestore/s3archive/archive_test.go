@@ -186,7 +186,7 @@ func newObject(contents string) *io.SectionReader {
 	return io.NewSectionReader(strings.NewReader(contents), 0, int64(len(contents)))
 }
 
-func TestCanceledReadEndsWithoutReportingDamage(t *testing.T) {
+func TestCanceledReadEndsWithoutReportingCorruption(t *testing.T) {
 	buckets := make(chan *s3archive.Bucket, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		(<-buckets).CancelReads()

@@ -15,18 +15,18 @@ var ErrUnavailable = errors.New("simulated outage")
 
 // Archive is a tilestore.Archive in memory. The zero value is empty and available.
 type Archive struct {
-	mutex        sync.Mutex
-	objects      map[string][]byte
-	outageEnd    chan struct{} // nil unless there is an outage
-	isSilent     bool
-	requestCount int
+	mutex          sync.Mutex
+	objects        map[string][]byte
+	outageEnd      chan struct{} // nil unless there is an outage
+	isUnresponsive bool
+	requestCount   int
 }
 
-// StartOutage makes requests fail until the result is called. If isSilent, they also block until then.
-func (a *Archive) StartOutage(isSilent bool) (end func()) {
+// StartOutage makes requests fail until the result is called. If isUnresponsive, they also block until then.
+func (a *Archive) StartOutage(isUnresponsive bool) (end func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.outageEnd, a.isSilent = make(chan struct{}), isSilent
+	a.outageEnd, a.isUnresponsive = make(chan struct{}), isUnresponsive
 	return sync.OnceFunc(func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -45,13 +45,13 @@ func (a *Archive) CountRequests() int {
 func (a *Archive) serveRequest(serve func() error) error {
 	a.mutex.Lock()
 	a.requestCount++
-	outageEnd, isSilent := a.outageEnd, a.isSilent
+	outageEnd, isUnresponsive := a.outageEnd, a.isUnresponsive
 	if outageEnd == nil {
 		defer a.mutex.Unlock()
 		return serve()
 	}
 	a.mutex.Unlock()
-	if isSilent {
+	if isUnresponsive {
 		<-outageEnd
 	}
 	return ErrUnavailable

@@ -173,7 +173,7 @@ func TestPartialBundlesOfOneClientDoNotDelayAnotherClient(t *testing.T) {
 	})
 }
 
-func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
+func TestRequestIsRejectedWhileStoreIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 1))
 		h := newHandler(store, store.Size)

@@ -46,13 +46,13 @@ func dialSocket(ctx context.Context, network, server string) (net.Conn, error) {
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
 type Client struct {
-	servers     atomic.Pointer[[]string] // the resolvers that lookups may use
-	monitors    map[string]*monitor      // by resolver; not changed after New
-	lacksDNSSEC atomic.Bool              // see Err
-	timeout     time.Duration
-	ctx         context.Context // ends at Close
-	cancel      context.CancelFunc
-	dial        DialFunc
+	servers         atomic.Pointer[[]string] // the resolvers that lookups may use
+	monitors        map[string]*monitor      // by resolver; not changed after New
+	isMissingDNSSEC atomic.Bool              // see Err
+	timeout         time.Duration
+	ctx             context.Context // ends at Close
+	cancel          context.CancelFunc
+	dial            DialFunc
 
 	mutex     sync.Mutex
 	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize

@@ -64,7 +64,7 @@ func makeReply(query *dns.Msg, address string) *dns.Msg {
 	return reply
 }
 
-func answerQuery(writer dns.ResponseWriter, query *dns.Msg) {
+func respondToQuery(writer dns.ResponseWriter, query *dns.Msg) {
 	_ = writer.WriteMsg(makeReply(query, "192.0.2.1"))
 }
 
@@ -80,7 +80,7 @@ func TestQueryAsksForValidation(t *testing.T) {
 		if options := query.IsEdns0(); !query.RecursionDesired || !query.AuthenticatedData || query.CheckingDisabled || options == nil || options.UDPSize() != maxUDPSize {
 			t.Errorf("incorrect query %v", query)
 		}
-		answerQuery(writer, query)
+		respondToQuery(writer, query)
 	})))
 }
 
@@ -98,7 +98,7 @@ func TestUnrelatedResponsesAreIgnored(t *testing.T) {
 			change(reply)
 			_ = writer.WriteMsg(reply)
 		}
-		answerQuery(writer, query)
+		respondToQuery(writer, query)
 	})))
 }
 
@@ -106,7 +106,7 @@ func TestLostQueryIsRetransmitted(t *testing.T) {
 	var queryCount atomic.Int32
 	checkLookup(t, newClient(t, time.Minute, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
 		if queryCount.Add(1) > 1 {
-			answerQuery(writer, query)
+			respondToQuery(writer, query)
 		}
 	})))
 }
@@ -118,7 +118,7 @@ func TestLateResponseToTheFirstQueryIsAccepted(t *testing.T) {
 		switch queryCount.Add(1) {
 		case 1:
 			<-retransmitted
-			answerQuery(writer, query)
+			respondToQuery(writer, query)
 		case 3:
 			close(retransmitted)
 		}
@@ -127,7 +127,7 @@ func TestLateResponseToTheFirstQueryIsAccepted(t *testing.T) {
 
 func TestFailover(t *testing.T) {
 	silent := startServer(t, func(dns.ResponseWriter, *dns.Msg) {})
-	client := newClient(t, time.Minute, reserveClosedPort(t), silent, reserveClosedPort(t), startServer(t, answerQuery))
+	client := newClient(t, time.Minute, reserveClosedPort(t), silent, reserveClosedPort(t), startServer(t, respondToQuery))
 	var group sync.WaitGroup
 	for range 16 { // Each batch starts at a random server.
 		lookup := client.Start(testQuestion)
@@ -172,7 +172,7 @@ func TestLookupNeverJoinsASentQuery(t *testing.T) {
 	received := make(chan struct{}, 100)
 	client := newClient(t, time.Minute, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
 		if isChanged.Load() {
-			answerQuery(writer, query)
+			respondToQuery(writer, query)
 		}
 		received <- struct{}{}
 	}))
@@ -185,7 +185,7 @@ func TestLookupNeverJoinsASentQuery(t *testing.T) {
 	checkLookup(t, client)
 }
 
-func TestConcurrentLookupsGetTheirOwnAnswers(t *testing.T) {
+func TestConcurrentLookupsGetTheirOwnResponses(t *testing.T) {
 	server, err := testdns.Start(testdns.Config{ResolveAddress: func(name []byte) netip.Addr {
 		address, _ := netip.ParseAddr(strings.TrimSuffix(string(name), ".test"))
 		return address
@@ -238,7 +238,7 @@ func FuzzParseResponse(f *testing.F) {
 }
 
 // A server that does not recurse says nothing about the name, so its referral must not pass for "no CAA records".
-func TestReferralIsNotAnEmptyAnswer(t *testing.T) {
+func TestReferralIsNotAnEmptyResponse(t *testing.T) {
 	const nameServer, zoneStart = "test. NS ns.test.", "test. SOA ns.test. admin.test. 1 1 1 1 1"
 	for _, test := range []struct {
 		header    dns.MsgHdr

@@ -49,7 +49,7 @@ func (c *Client) RequireDNSSEC(allowIsolated bool, logger *slog.Logger) {
 // Err returns an error while RequireDNSSEC excludes every resolver. With allowIsolated, a resolver that is
 // only excluded until it responds causes no error.
 func (c *Client) Err() error {
-	if c.lacksDNSSEC.Load() {
+	if c.isMissingDNSSEC.Load() {
 		return errors.New("no configured resolver validates DNSSEC: none has answered for the root zone with the AD bit")
 	}
 	return nil
@@ -64,14 +64,14 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 		go checks[index].run(c.ctx)
 	}
 	var usable []string
-	lacksDNSSEC := true
+	isMissingDNSSEC := true
 	for index, server := range configured {
 		root, local, monitor := checks[index].lookups[0], checks[index].lookups[1], c.monitors[server]
 		<-root.done
 		<-local.done
 		monitor.recordRootResult(root)
 		isAllowed := root.answer.Authenticated || allowIsolated && !monitor.getHealth().omitsADBit
-		lacksDNSSEC = lacksDNSSEC && !isAllowed
+		isMissingDNSSEC = isMissingDNSSEC && !isAllowed
 		if isAllowed && (hasResponse(root) || hasResponse(local)) {
 			usable = append(usable, server)
 		} else if slices.Contains(*c.servers.Load(), server) && c.ctx.Err() == nil {
@@ -79,5 +79,5 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 		}
 	}
 	c.servers.Store(&usable)
-	c.lacksDNSSEC.Store(lacksDNSSEC)
+	c.isMissingDNSSEC.Store(isMissingDNSSEC)
 }

@@ -22,7 +22,7 @@ func TestFaultOfOneResolverIsRepeatedAtTheOther(t *testing.T) {
 				if faultyAddress.Load() == writer.LocalAddr().String() {
 					_ = writer.WriteMsg((&dns.Msg{MsgHdr: header}).SetRcode(query, header.Rcode))
 				} else {
-					answerQuery(writer, query)
+					respondToQuery(writer, query)
 				}
 			}
 			ignoreQuery := func(dns.ResponseWriter, *dns.Msg) { <-t.Context().Done() }

@@ -8,4 +8,4 @@
 
 **Cost.** A subject that is far above a lowered limit waits for up to that period, instead of two intervals.
 
-**Test.** `TestRefusalUnderALowerLimitKeepsTheCounts`.
+**Test.** `TestRejectionUnderALowerLimitKeepsTheCounts`.

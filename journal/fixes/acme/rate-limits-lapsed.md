@@ -23,9 +23,9 @@ responding delays the requests that ask it by up to 1 s. During an upgrade, fron
 suffices for progress, and cannot tell dead peers from peers that are cut off and spend the same allowance. It must either grant the allowance or refuse requests below the limit.
 Only a majority can decide, which means the counting in the shards above. That was not built: besides its writes, it makes each order depend on three more shards. With k sides, a subject gets at most k times its limit.
 
-**Attempt.** I built a 503 for a frontend that reaches no majority of the frontends. With one of two stopped, the other refused orders (`TestRateLimitsHoldWhileFrontendsRestartAndStop`), so a rolling restart
+**Attempt.** I built a 503 for a frontend that reaches no majority of the frontends. With one of two stopped, the other refused orders (`TestRateLimitsApplyWhileFrontendsRestartAndStop`), so a rolling restart
 would fail orders. The known issue's test still showed its sixth event, because a frontend that owns the subject answers before a probe finds the partition. It was not kept.
 
-**Tests.** `TestConcurrentRequestsDoNotPassALimit`, `TestRateLimitsHoldWhileFrontendsRestartAndStop`, `TestCountsSurviveTheLossOfOneFrontendAtATime`,
-`TestFrontendThatWasCutOffLearnsTheMissedCounts`, `TestEventsInProgressHoldTheAllowance`, `TestChangedLimitKeepsTheCounts`,
-`TestRateLimitsHoldAfterARestartOfAllFrontends`.
+**Tests.** `TestConcurrentRequestsDoNotPassALimit`, `TestRateLimitsApplyWhileFrontendsRestartAndStop`, `TestCountsSurviveTheLossOfOneFrontendAtATime`,
+`TestFrontendThatWasCutOffLearnsTheMissedCounts`, `TestEventsInProgressReserveTheAllowance`, `TestChangedLimitKeepsTheCounts`,
+`TestRateLimitsApplyAfterARestartOfAllFrontends`.

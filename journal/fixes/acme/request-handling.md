@@ -4,9 +4,9 @@ Independent tests of the released version (model-labelled) found these. None of 
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A signed JWS header with `"x":NaN` was accepted. | fastjson does not validate. | `jsontext`; [the cost](../../public-limits.md) | `TestParseRefusesEveryMemberThatIsNotStrictJSON` |
-| The body after `Transfer-Encoding: identity` became a second request. | fasthttp ignores that coding. | `bufferHead` checks the framing first, in one more pass. Readers without TLS refuse any coding. | `TestAmbiguousFramingIsRefused` |
-| Bare line feeds got 408 after 5 s. | The parser waited for CRLF. | 400 at once | `TestBareLineFeedsAreAnsweredWithoutATimeout` |
+| A signed JWS header with `"x":NaN` was accepted. | fastjson does not validate. | `jsontext`; [the cost](../../public-limits.md) | `TestParseRejectsEveryMemberThatIsNotStrictJSON` |
+| The body after `Transfer-Encoding: identity` became a second request. | fasthttp ignores that coding. | `bufferHead` checks the framing first, in one more pass. Readers without TLS refuse any coding. | `TestAmbiguousFramingIsRejected` |
+| Bare line feeds got 408 after 5 s. | The parser waited for CRLF. | 400 at once | `TestBareLineFeedsAreServedWithoutATimeout` |
 | No answer to `Expect: 100-continue` over HTTP/2 | Not implemented | 100 after the header | `TestHTTP2ClientThatExpectsContinueGetsIt` |
 | A CORS preflight got 405. | Not implemented | 204, and exposed fields | `TestBrowserCanUseTheACMEAPIAcrossOrigins` |
 | `?x=1` gave 404 or 400. | The query counted as part of the path. | The router ignores it. | `TestQueryDoesNotChangeAResource` |

@@ -7,4 +7,4 @@ got 503 although none failed.
 
 **Fix.** Such a challenge is stored as `processing`, and a poll runs it.
 
-**Test.** `TestChallengeIsProcessingWhileOthersHoldItsAllowance`.
+**Test.** `TestChallengeIsProcessingWhileOthersReserveItsAllowance`.

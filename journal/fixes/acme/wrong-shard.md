@@ -9,4 +9,4 @@ accounts got `accountDoesNotExist`, and new ones were lost once the file was cor
 another node's certificate. `init --update` and a reload also refuse an address that belonged to another replica. The cost is that
 two replicas cannot exchange addresses in one step, and that a certificate from another tool needs the node's name as its common name.
 
-**Tests.** `TestRetiredRootLosesItsAuthority` (a reader is not accepted as a sequencer), `TestUpdateRefusesExchangedReplicas`.
+**Tests.** `TestRetiredRootLosesItsAuthority` (a reader is not accepted as a sequencer), `TestUpdateRejectsSwappedReplicas`.

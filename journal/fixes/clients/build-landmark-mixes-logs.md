@@ -5,4 +5,4 @@ certificate that clients reject.
 
 **Cause.** It checked the origin only where it read the tiles. **Fix.** It also checks that of the server which supplies the landmarks.
 
-**Test.** `TestBuildLandmarkRefusesTheLandmarksOfAnotherLog`.
+**Test.** `TestBuildLandmarkRejectsTheLandmarksOfAnotherLog`.

@@ -9,4 +9,4 @@
 **Fix.** It covers the properties too. A hash of the whole file would order a new certificate after each change of line endings, so it uses the
 decoded blocks, and `standalone.pem` may lack its properties.
 
-**Test.** `TestCertificateWithDamagedPropertiesIsReplaced`.
+**Test.** `TestCertificateWithCorruptPropertiesIsReplaced`.

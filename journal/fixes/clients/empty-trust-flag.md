@@ -8,4 +8,4 @@
 
 **Fix.** Either is a usage error, as in `mtca verify`.
 
-**Test.** `TestRequestRefusesEmptyTrustFlags`.
+**Test.** `TestRequestRejectsEmptyTrustFlags`.

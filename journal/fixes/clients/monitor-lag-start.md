@@ -18,5 +18,5 @@ missing entry: it is backdated, and an entry can wait on its shard.
 
 **Cost.** One request to the CA for each pass over a source that has newly fallen behind. A first run can take `--max-lag` longer if a source has stalled.
 
-**Tests.** `TestLagCountsFromTheFirstLandmarkThatASourceLacks`, `TestClockThatIsAheadIsNotLag`,
+**Tests.** `TestLagCountsFromTheFirstLandmarkThatASourceIsMissing`, `TestClockThatIsAheadIsNotLag`,
 `TestSingleRunWaitsForASourceWithAnOldCheckpoint`.

@@ -6,7 +6,7 @@
 
 **Fix.** A mirror lists all missing local segments at its start, and whenever a synchronization misses the newest one. It creates the directory again and keeps its files open.
 
-**Changed test.** `TestDamageThatTheCAHasPrunedDoesNotStopAMirror` waited for a mirror without a segment to be ready. It now requires the mirror to report the segment.
+**Changed test.** `TestCorruptionThatTheCAHasPrunedDoesNotStopAMirror` waited for a mirror without a segment to be ready. It now requires the mirror to report the segment.
 
 **Cost.** One `stat` per synchronization.
 

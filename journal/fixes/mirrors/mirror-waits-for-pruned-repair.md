@@ -14,4 +14,4 @@ manifest and its first segment is corrupt, and is set aside.
 
 **Rejected.** Taking the time from the stored entries: it does nothing for a mirror that keeps entries longer than the CA.
 
-**Tests.** `TestDamageThatTheCAHasPrunedDoesNotStopAMirror`, `TestMissingManifestOfAPrunedStoreIsCorruption`.
+**Tests.** `TestCorruptionThatTheCAHasPrunedDoesNotStopAMirror`, `TestMissingManifestOfAPrunedStoreIsCorruption`.

@@ -8,4 +8,4 @@
 
 **Cost.** A mirror may hold one segment in memory for each CA.
 
-**Test.** `TestSilentSourcesOfOneCADelayNoRepairOfAnother`.
+**Test.** `TestUnresponsiveSourcesOfOneCADelayNoRepairOfAnother`.

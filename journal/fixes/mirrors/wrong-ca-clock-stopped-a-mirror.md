@@ -14,4 +14,4 @@ The same 503 from mirrors (read, not built): mirrors that a CA's wrong clocks ha
 **Cost.** A mirror of several CAs without `peer_urls` needs answers from two of them to notice its own drift. A tie at the start still waits
 if a proxy with a wrong clock sends the `Date`, or the reader is of the first version.
 
-**Tests.** `TestHTTPReaderIgnoresTheDateOfStatus503`, `TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime`, `TestEachOfSeveralMirroredCAsHasOneClockVote`.
+**Tests.** `TestHTTPReaderIgnoresTheDateOfStatus503`, `TestNodeWithAWrongClockRejectsOnlyWhatDependsOnTheTime`, `TestEachOfSeveralMirroredCAsHasOneClockVote`.

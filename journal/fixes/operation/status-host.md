@@ -6,4 +6,4 @@ loopback could read the status and start profiles through an operator's browser.
 **Fix.** `restrictHosts` accepts IP addresses, `localhost` and the names in the node's own configuration. `Sec-Fetch-Site` was no option, because
 browsers do not send it to plain HTTP origins. The cost is that a scraper or proxy that uses another name must send an accepted `Host`.
 
-**Test.** `TestStatusAddressRefusesForeignHostNames`.
+**Test.** `TestStatusAddressRejectsForeignHostNames`.

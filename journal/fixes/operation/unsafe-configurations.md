@@ -10,4 +10,4 @@ its earlier record without these rules, so it can repair a cluster. A private CA
 The minimum is 3 perspectives, although the Baseline Requirements' schedule ends at 5; the manual leaves that to the operator.
 The cost is that such a cluster must be corrected before an upgrade.
 
-**Tests.** `TestUnsafePublicCAIsRefusedWithItsRule`, `TestQuorumOnOneHostIsRefused`, `TestUpdateRepairsAClusterThatIsNowRefused`.
+**Tests.** `TestUnsafePublicCAIsRejectedWithItsRule`, `TestQuorumOnOneHostIsRejected`, `TestUpdateRepairsAClusterThatIsNowRejected`.

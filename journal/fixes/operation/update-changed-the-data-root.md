@@ -5,4 +5,4 @@
 - **Cause.** The update rewrote every `data_dir`, and nothing told the operator to move the data.
 - **Fix.** The update refuses it. Nodes do not, so that one whose cluster file has changed earlier still starts.
 - **Cost.** Data moves node by node, through `data_dir`.
-- **Test.** `TestUpdateRefusesAnotherDataRoot`.
+- **Test.** `TestUpdateRejectsAnotherDataRoot`.

@@ -7,4 +7,4 @@ refused the file, and the command refused its own directory.
 
 **Fix.** The completed file is checked again before anything is written. This has no cost.
 
-**Test.** `TestUpdateRefusesAStandbyShardThatHoldsAccounts`.
+**Test.** `TestUpdateRejectsAStandbyShardThatStoresAccounts`.

@@ -12,4 +12,4 @@ In the next run the refusals lasted 5 s, with a busy CPU.
 
 **Cost.** A flood whose sites answer slowly reaches its number of orders in progress sooner. That was not measured.
 
-**Test.** `TestRefusalsEndSoonAfterASustainedLackOfCPU`.
+**Test.** `TestRejectionsEndSoonAfterASustainedCPUShortage`.

@@ -21,7 +21,7 @@ after 5 s was not tried again: that is no answer, and clients reconnect at once.
 **Cost.** In the model, 93.5% of the orders are on time instead of 95.2% after 10 s with half of the CPU, and 87.6% instead of 90.2% with repeated failovers. The clusters
 showed no such loss. At 2,000 orders/s with a connection each, from many addresses, 36 and 34% were on time instead of 36 and 40%.
 
-**Test.** `TestNewConnectionsOfABacklogAreAnsweredWithinSixSeconds` fails without either change.
+**Test.** `TestNewConnectionsOfABacklogAreServedWithinSixSeconds` fails without either change.
 
 ## What remains
 A 503 needs a handshake, so no order of service answers connections that arrive faster than the CPU performs handshakes. `TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds`

@@ -6,4 +6,4 @@
 
 **Fix.** `decodeJWK` refuses the member `d`, which selects that path, before go-jose sees the key. It costs nothing.
 
-**Test.** `TestPrivateJWKIsRefusedBeforeItIsDecoded`.
+**Test.** `TestPrivateJWKIsRejectedBeforeItIsDecoded`.

@@ -13,4 +13,4 @@ logged entry. So a null entry has no renewal information, and revocation by the 
 **What stays lost.** Accounts, key changes, deactivations, orders and evidence that existed only on the lost disks cannot return; keeping a second copy is a
 continuous backup, which the CA does not have. A replaced key or deactivated account therefore works again, but needs new validations.
 
-**Tests.** `TestCertificatesThatARestoredShardLacksAreRevocableAndRenewable`, `TestIssuanceRecordMustMatchTheLoggedEntry`.
+**Tests.** `TestCertificatesThatARestoredShardIsMissingAreRevocableAndRenewable`, `TestIssuanceRecordMustMatchTheLoggedEntry`.

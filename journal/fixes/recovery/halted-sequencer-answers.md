@@ -4,4 +4,4 @@
 - **Symptom.** Valid certificates got 404 for revocation, and `/sealed-size` was below the published size.
 - **Cause.** The handlers looked at neither the halt nor the rollback check.
 - **Fix.** `handleAsVerifiedLeader` refuses every method whose answer a rollback would make wrong, so clients get 503.
-- **Test.** `requireNoFinalAnswer` in `internal/sequencer/history_test.go`.
+- **Test.** `requireNoFinalResponse` in `internal/sequencer/history_test.go`.

@@ -9,4 +9,4 @@
   which a slow mirror might never reach.
 - **Rejected.** Halting on a mirror's floor would cost a log number for a seal that was never signed.
 - **Cost.** One request every 2 s from a mirror that is catching up.
-- **Tests.** `TestMirrorFloorsFollowARestoredSequencer`, which builds the seed's schedule directly, and `TestFloorFollowsALowerSealedSizeButNotAHigherOne`.
+- **Tests.** `TestMirrorMinimumSizesFollowARestoredSequencer`, which builds the seed's schedule directly, and `TestMinimumSizeFollowsALowerSealedSizeButNotAHigherOne`.

@@ -4,4 +4,4 @@
 - **Symptom.** A restored sequencer closed log 1 at its old size, and a revocation left the CRLs.
 - **Cause.** The command was proposed before the check, and closed logs are never checked.
 - **Fix.** `next-log` waits until a rollback is ruled out.
-- **Test.** `requireNoFinalAnswer` in `TestRestartedGroupWaitsForEveryReader`.
+- **Test.** `requireNoFinalResponse` in `TestRestartedGroupWaitsForEveryReader`.

@@ -10,4 +10,4 @@
 
 **Cost.** The command reads the whole state database. The start still cuts a damaged last segment, so the operator must unpack the backup again, and a second start forgets the damage.
 
-**Tests.** `TestOverrideDoesNotGiveUpAReplicaThatFindsDamageLater`, `TestOverrideDoesNotGiveUpAReplicaThatStopsLater`, `TestDamagedBackupFailsTheCheckBeforeAnOverride`.
+**Tests.** `TestOverrideDoesNotGiveUpAReplicaThatFindsCorruptionLater`, `TestOverrideDoesNotGiveUpAReplicaThatStopsLater`, `TestCorruptBackupFailsTheCheckBeforeAnOverride`.

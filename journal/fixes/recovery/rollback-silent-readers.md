@@ -5,4 +5,4 @@
 - **Cause.** The check did not wait for readers, and both sides compared only the number of events.
 - **Fix.** The check [waits for every reader](rollback-silent-mirrors.md). Sequencer and reader compare the reader's last 64
   events, and the reader's error no longer advises to erase it.
-- **Test.** `TestRestartedGroupWaitsForEveryReader`, `TestReaderRefusesReusedEventPositions`.
+- **Test.** `TestRestartedGroupWaitsForEveryReader`, `TestReaderRejectsReusedEventPositions`.

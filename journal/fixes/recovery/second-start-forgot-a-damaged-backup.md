@@ -10,4 +10,4 @@
 
 **Test.** `TestKnownIssueSecondStartForgetsTheDamageOfABackup`.
 
-**Later.** The [WAL archive](../../recovery-without-merging.md) closed this. `TestSecondStartRemembersTheDamageOfABackup` shows it.
+**Later.** The [WAL archive](../../recovery-without-merging.md) closed this. `TestSecondStartRemembersTheCorruptionOfABackup` shows it.

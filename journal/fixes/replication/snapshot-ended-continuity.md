@@ -11,4 +11,4 @@
      peer had really fallen behind stalled every time.
 - **Fix.** The leader drops that answer. A snapshot keeps the continuity unless it spans an override or a halt, as its commands would.
 - **Cost.** None.
-- **Tests.** `TestAnswerToAnEarlierTermCausesNoSnapshot`, `TestLeaderChangeWithASnapshotNeedsOnlyAQuorumOfMirrors`, `TestSnapshotAcrossAnOverrideEndsContinuity`.
+- **Tests.** `TestResponseToAnEarlierTermCausesNoSnapshot`, `TestLeaderChangeWithASnapshotNeedsOnlyAQuorumOfMirrors`, `TestSnapshotAcrossAnOverrideEndsContinuity`.

@@ -15,4 +15,4 @@ In an independent test (model-labelled) with 12,000 keys at 256 kbit/s, an order
 
 **Limit.** A frontend that gets no reply between the loss and a repeated block of its last key, all within 20 s, can still take the new history for its own (`TestKnownIssueUnnoticedRestoreHidesABlockedKey`).
 
-**Tests.** `TestKeyThatIsBlockedAtAReusedPositionIsRefused`, `TestOutdatedListOfBlockedKeysIsReadFromItsStart`.
+**Tests.** `TestKeyThatIsBlockedAtAReusedPositionIsRejected`, `TestOutdatedListOfBlockedKeysIsReadFromItsStart`.

@@ -6,4 +6,4 @@
 
 **Fix.** A stopping node cancels all reads of its bucket. A check of the context between bundles would still have waited 10 s for a silent one. This has no cost.
 
-**Test.** `TestCanceledReadEndsWithoutReportingDamage`.
+**Test.** `TestCanceledReadEndsWithoutReportingCorruption`.

@@ -9,4 +9,4 @@
 
 **Cost.** One more file per log.
 
-**Test.** `TestCheckStorageFindsDamageToEveryKindOfFile`.
+**Test.** `TestCheckStorageFindsCorruptionToEveryKindOfFile`.

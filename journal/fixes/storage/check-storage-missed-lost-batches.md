@@ -1,6 +1,6 @@
 # `check-storage` passed a sequencer replica without any batch file
 
-**Found by** `TestCheckStorageFindsDamageToEveryKindOfFile`, which failed twice on a busy machine. In the run whose log was read, the replica had handed over as it stopped.
+**Found by** `TestCheckStorageFindsCorruptionToEveryKindOfFile`, which failed twice on a busy machine. In the run whose log was read, the replica had handed over as it stopped.
 
 **Cause.** If the Raft log has commands beyond the flushed state, as after such a stop or any crash, they may have deleted expired records. The check therefore
 treated every record as expired, and accepted an empty directory.

@@ -14,4 +14,4 @@ append ends early or in zeros, and is not valid with one bit of its length flipp
 
 **Cost.** A reader writes `head` once more for each list of events, after it has published them.
 
-**Tests.** `TestCheckStorageFindsDamageToEveryKindOfFile`, `TestTornWriteIsToldFromAFlippedBit`.
+**Tests.** `TestCheckStorageFindsCorruptionToEveryKindOfFile`, `TestTornWriteIsToldFromAFlippedBit`.

@@ -15,4 +15,4 @@ Raft log supplies again. Seal records also pass, because nothing lists them.
 **Open.** Nothing records the last Raft log file, so its loss passes if the flushed state ends before it. A full last file is no proof, because only the next write starts
 another. A record would be a new format, and was not built.
 
-**Tests.** `TestCheckStorageFindsDamageToEveryKindOfFile`, `TestCheckStorageFindsLostBatchFilesAfterACrash`, `TestKnownIssueCheckMissesALostLogFileBeyondTheFlushedState`.
+**Tests.** `TestCheckStorageFindsCorruptionToEveryKindOfFile`, `TestCheckStorageFindsLostBatchFilesAfterACrash`, `TestKnownIssueCheckMissesALostLogFileBeyondTheFlushedState`.

@@ -18,4 +18,4 @@ The mirror still cosigned until that probe. Waiting for it would break the promi
 segment alone would not do: uploads finish out of order, and the segment of the last landmark stays local below archived ones. The record therefore lists up to 43 such exceptions.
 The probe remains for stores of earlier releases. While a node runs, a deletion can follow any check, so a shorter interval than the scrub's minute would not close that case.
 
-**Tests.** `TestOneScrubFindsAllDeletedSegments`, `TestSegmentsDeletedBeforeTheStartAreFoundOnceTheArchiveAnswers`, `TestDeletedSegmentIsNotTakenForArchived`.
+**Tests.** `TestOneScrubFindsAllDeletedSegments`, `TestSegmentsDeletedBeforeTheStartAreFoundOnceTheArchiveResponds`, `TestDeletedSegmentIsNotTakenForArchived`.

@@ -15,4 +15,4 @@ write a dozen segments, and fill the disk before any counts as sealed.
 
 **Cost.** One failed `open` per sealed segment. The old store is complete only together with the new one's segments.
 
-**Tests.** `TestOnlyDurablyCopiedSegmentsLeaveAReplacedStore`, `TestDiscardedStoreKeepsNoDuplicateSegment`, `TestDamagedTileStoreKeepsOnlySegmentsThatAreNotCopied`.
+**Tests.** `TestOnlyDurablyCopiedSegmentsLeaveAReplacedStore`, `TestDiscardedStoreKeepsNoDuplicateSegment`, `TestCorruptTileStoreKeepsOnlySegmentsThatAreNotCopied`.

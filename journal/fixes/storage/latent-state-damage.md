@@ -14,7 +14,7 @@ intact and could hold the only copy of committed entries. With an empty second d
 
 ## What failed
 The first version never repaired a sequencer that found the damage at its start, as two simulation seeds showed: the copy's flush tried to
-synchronize a log store that was not open. `TestSequencerWithDamagedStateSuppliesItsLog` covers it.
+synchronize a log store that was not open. `TestSequencerWithCorruptStateSuppliesItsLog` covers it.
 
 One of 20,000 seeds erased a second disk in the millisecond in which a damaged replica, which a healthy group had released, discarded its own. The
 group waited for an operator. From then until it is ready, that replica is an ordinary empty disk, so the injector now counts it as one.
@@ -23,4 +23,4 @@ group waited for an operator. From then until it is ready, that replica is an or
 While a state is damaged, a restarted replica may have to wait for the repair, which starts after 3 s. If every other replica is further behind
 than the retained log, the entries between exist only in the damaged database. The replica then counts as empty, as before.
 
-Tests: `TestLogOfReplicaWithDamagedStateSurvivesSecondDiskFault`, `TestStateRepairSurvivesPowerLossAtEveryDiskOperation`.
+Tests: `TestLogOfReplicaWithCorruptStateSurvivesSecondDiskFault`, `TestStateRepairSurvivesPowerLossAtEveryDiskOperation`.

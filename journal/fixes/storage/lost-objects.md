@@ -16,4 +16,4 @@ mirror's signatures, by minutes. Pruning and archiving now have their own.
 
 **Cost.** One request a minute per log. A single lost object among 150,000 takes up to 104 days to find; `check-storage` finds it at once.
 
-**Tests.** `TestLostObjectsAreFoundWithoutAClientAndReplaced`, `TestSilentArchiveDelaysNoRepair`.
+**Tests.** `TestLostObjectsAreFoundWithoutAClientAndReplaced`, `TestUnresponsiveArchiveDelaysNoRepair`.

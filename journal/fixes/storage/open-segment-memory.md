@@ -23,5 +23,5 @@ checked again. A repair hashes bundles as they arrive, and spills those beyond 6
 once (verification, digest, transfer), and the repair of such a segment briefly needs its size twice on disk.
 
 **Tests.** `TestBundlesBeyondTheLimitLeaveMemory`, `TestSpilledBundlesStayReadableWhileTheTailFileIsReplaced`,
-`TestDamagedSpilledBundleIsRepairedWithItsSegment`, `TestRepairAndArchivingHoldNoWholeSegmentInMemory`,
-`TestSegmentThatIsDamagedDuringItsUploadIsNotArchived`.
+`TestCorruptSpilledBundleIsRepairedWithItsSegment`, `TestRepairAndArchivingKeepNoWholeSegmentInMemory`,
+`TestSegmentThatIsCorruptDuringItsUploadIsNotArchived`.

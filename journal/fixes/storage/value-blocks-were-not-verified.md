@@ -1,6 +1,6 @@
 # A flipped bit in a table that `check-storage` did not find
 
-**Symptom.** `TestCheckStorageFindsDamageToEveryKindOfFile` failed once: a shard's newest table had a flipped bit at a quarter of its length, and the command found no damage. The file was not kept.
+**Symptom.** `TestCheckStorageFindsCorruptionToEveryKindOfFile` failed once: a shard's newest table had a flipped bit at a quarter of its length, and the command found no damage. The file was not kept.
 
 **Search.** Every bit position that was tried in 16 tables of a passing run was detected. Pebble's `ValidateBlockChecksums` reads every kind of block except value blocks, which hold the older versions
 of a key that an open snapshot keeps. Since the write buffer, a shard's newest table can be such a compaction's output: it was on 7 of 36 replicas of six further runs, each time with two versions of one key.

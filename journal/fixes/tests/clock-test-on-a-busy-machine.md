@@ -1,6 +1,6 @@
 # The test of wrong clocks failed on a busy machine
 
-**Found by** a test run on a busy machine: `TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime` got 503 at a registration. Of 5 copies on 2 cores, one repeated that, and one got 503 for a look-up after the clock's repair.
+**Found by** a test run on a busy machine: `TestNodeWithAWrongClockRejectsOnlyWhatDependsOnTheTime` got 503 at a registration. Of 5 copies on 2 cores, one repeated that, and one got 503 for a look-up after the clock's repair.
 
 **Cause.** The fault tests' subscriber began to retry only after its registration. A diagnostic build showed two refusals under contention: the frontend's overload, and a shard without a leader at the response timeout.
 The look-up's 503 did not recur in that build; overload is the presumed cause.

@@ -10,5 +10,5 @@ a backlog of uncertified entries, passed.
 **Fix.** Both tests that restore every CA node count from the sequencer's own size, so they always lose at least 100 entries. The same trial then passes.
 Their assertions are unchanged.
 
-`TestReaderRefusesReusedEventPositions` had the opposite race once. It emptied a reader while the sequencer still ran, so the reader could copy the revocation that
+`TestReaderRejectsReusedEventPositions` had the opposite race once. It emptied a reader while the sequencer still ran, so the reader could copy the revocation that
 the test meant to lose, and the restored sequencer rightly halted. It now stops the sequencer first.

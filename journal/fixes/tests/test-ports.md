@@ -1,6 +1,6 @@
 # Tests that lost their port
 
-**Found by** CI, twice: `TestWrongAnswersAreDetected` and `TestOversizedDatagramIsRepeatedOverTCP` failed with
+**Found by** CI, twice: `TestWrongResponsesAreDetected` and `TestOversizedDatagramIsRepeatedOverTCP` failed with
 `listen udp: address already in use`.
 
 **Causes.** The first took an ephemeral TCP port, closed it and bound the number for UDP, where any DNS client's socket may

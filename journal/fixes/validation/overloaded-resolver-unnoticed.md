@@ -39,4 +39,4 @@ one batch, and no other. It also covers a lookup that the drops delayed until to
 | The same with controls | 60 of 60 |
 
 `TestResolverThatDropsBurstsFailsNoHealthySite` has a simulated resolver that accepts two recursions of each burst, so that every probe passes. Before, it blamed 158 of 200 sites.
-In `TestManySilentDomainsAreNoOverload`, 1,000 silent domains and 10 firewalls still become `invalid` within 18 s.
+In `TestManyUnresponsiveDomainsAreNoOverload`, 1,000 silent domains and 10 firewalls still become `invalid` within 18 s.

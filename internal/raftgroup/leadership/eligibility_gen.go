@@ -35,47 +35,19 @@ func (z Cause) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Deficit) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendInt(o, int(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Deficit) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 int
-		zb0001, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Deficit(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Deficit) Msgsize() (s int) {
-	s = msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Fitness) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Eligibility) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Causes))
 	o = msgp.AppendInt(o, z.ClientCount)
-	o = msgp.AppendBool(o, z.LacksArchive)
+	o = msgp.AppendBool(o, z.IsMissingArchive)
 	o = msgp.AppendDuration(o, z.Latency)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Eligibility) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -103,9 +75,9 @@ func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.LacksArchive, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsMissingArchive, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LacksArchive")
+			err = msgp.WrapError(err, "IsMissingArchive")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -132,7 +104,35 @@ func (z *Fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Fitness) Msgsize() (s int) {
+func (z *Eligibility) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.BoolSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Ineligibility) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendInt(o, int(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ineligibility) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 int
+		zb0001, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Ineligibility(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ineligibility) Msgsize() (s int) {
+	s = msgp.IntSize
 	return
 }

@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-//go:generate go tool msgp -file fitness.go -o fitness_gen.go -io=false -tests=false
-//msgp:vartuple Fitness
+//go:generate go tool msgp -file eligibility.go -o eligibility_gen.go -io=false -tests=false
+//msgp:vartuple Eligibility
 
-// Fitness is how well a replica would serve as the leader. The fields are in order of significance.
-type Fitness struct {
+// Eligibility is how well a replica would serve as the leader. The fields are in order of significance.
+type Eligibility struct {
 	Causes Cause
 	// ClientCount is the number of other nodes whose probes reach the replica.
 	ClientCount int
-	// LacksArchive means that a suspension is open, and that the replica's last look at the archive's head has not succeeded.
-	LacksArchive bool
+	// IsMissingArchive means that a suspension is open, and that the replica's last look at the archive's head has not succeeded.
+	IsMissingArchive bool
 	// Latency estimates the duration of a commit with the replica as the leader. It is 0 if unknown.
 	Latency time.Duration
 }
@@ -41,47 +41,49 @@ const (
 // A replica is much slower than another if its latency exceeds twice the other's by slowMargin.
 const slowMargin = 40 * time.Millisecond
 
-// Deficit is the most significant respect in which one fitness is worse than another.
-type Deficit int
+// Ineligibility is the most significant respect in which one eligibility is worse than another.
+type Ineligibility int
 
 // The deficits, by significance.
 const (
-	DeficitNone Deficit = iota
-	DeficitLatency
-	DeficitReachability
-	DeficitClock
+	IneligibilityNone Ineligibility = iota
+	IneligibilityLatency
+	IneligibilityReachability
+	IneligibilityClock
 )
 
-func (d Deficit) String() string { return [...]string{"none", "latency", "reachability", "clock"}[d] }
+func (d Ineligibility) String() string {
+	return [...]string{"none", "latency", "reachability", "clock"}[d]
+}
 
 // compareAvailability is positive if f can serve more than other, regardless of latency.
-func (f Fitness) compareAvailability(other Fitness) int {
+func (f Eligibility) compareAvailability(other Eligibility) int {
 	return cmp.Or(cmp.Compare(other.Causes, f.Causes), cmp.Compare(f.ClientCount, other.ClientCount), cmp.Compare(f.countArchives(), other.countArchives()))
 }
 
-func (f Fitness) countArchives() int {
-	if f.LacksArchive {
+func (f Eligibility) countArchives() int {
+	if f.IsMissingArchive {
 		return 0
 	}
 	return 1
 }
 
-// findDeficit returns why a leader with f should hand over to a replica with other.
-func (f Fitness) findDeficit(other Fitness) Deficit {
+// findIneligibility returns why a leader with f should hand over to a replica with other.
+func (f Eligibility) findIneligibility(other Eligibility) Ineligibility {
 	switch order := f.compareAvailability(other); {
 	case other.Causes&CauseNoQuorum != 0:
 	case f.Causes&^other.Causes&CauseClock != 0:
-		return DeficitClock
+		return IneligibilityClock
 	case order < 0:
-		return DeficitReachability
+		return IneligibilityReachability
 	case order == 0 && other.Latency > 0 && f.Latency > 2*other.Latency+slowMargin:
-		return DeficitLatency
+		return IneligibilityLatency
 	}
-	return DeficitNone
+	return IneligibilityNone
 }
 
 // canReplace reports whether a preferred replica with f may take over from a leader with other. Its
-// margin is half that of findDeficit, so that it does not hand over again at once.
-func (f Fitness) canReplace(other Fitness) bool {
+// margin is half that of findIneligibility, so that it does not hand over again at once.
+func (f Eligibility) canReplace(other Eligibility) bool {
 	return f.Causes == 0 && f.compareAvailability(other) >= 0 && f.Latency <= other.Latency*3/2+slowMargin/2
 }
