@@ -85,7 +85,7 @@ or 184 ns there on huge pages: other virtual machines use the shared cache. In `
 - **The HTTP/1.1 loop** keeps fasthttp's header parser. fasthttp's server held a request's buffers while its response
   waited, so each was cold at its next use, and it moved three deadlines per request.
 - **Huge pages** gained nothing in the first pass, on other machines. I did not find out why. Go does not ask for them,
-  so a system in `madvise` mode gives none. `internal/hugepages` asks once, and after 45 s of load they still hold 95% of
+  so a system in `madvise` mode gives none. `internal/tuning` asks once, and after 45 s of load they still hold 95% of
   a frontend's anonymous memory.
 - **The profile made `sha256.Sum256` allocate.** It had `Reset` inlined into `New`, which was then too large to be inlined
   itself. `make profile` removes SHA-2 from the profile.

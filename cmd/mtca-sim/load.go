@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/hugepages"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 type loadCommand struct {
@@ -76,8 +76,8 @@ func (c *loadCommand) Run(ctx context.Context) error {
 
 func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err error) {
 	tuneGarbageCollector()
-	hugepages.AdviseHeap()
-	hugepages.CollapseProgram()
+	tuning.AdviseHeap()
+	tuning.CollapseProgram()
 	config := load.Config{Target: c.Target, Workload: c.Workload, ProfileDirectory: c.ProfileNodes, Progress: os.Stderr}
 	if c.History != "" {
 		if config.History, err = history.Create(c.History, fmt.Sprint("clients-", c.Instance)); err != nil {

@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"heliotrope.example/mtca/internal/node"
-	"heliotrope.example/mtca/internal/parallelism"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 type serveCommand struct {
@@ -25,6 +25,6 @@ func (c *serveCommand) Run(ctx context.Context) error { return node.Serve(ctx, c
 // Only an init function is certain to run on the first thread, whose parent-death signal must survive.
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
-		parallelism.RaiseTimerSlack()
+		tuning.RaiseTimerSlack()
 	}
 }

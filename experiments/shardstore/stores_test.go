@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
@@ -151,9 +151,9 @@ func BenchmarkStores(b *testing.B) {
 	} {
 		b.Run(design.name, func(b *testing.B) {
 			reportCPUTime := func(unit string, count int, work func()) {
-				startCPU := parallelism.ReadCPUTime()
+				startCPU := tuning.ReadCPUTime()
 				work()
-				b.ReportMetric((parallelism.ReadCPUTime()-startCPU).Seconds()*1e6/float64(count), unit)
+				b.ReportMetric((tuning.ReadCPUTime()-startCPU).Seconds()*1e6/float64(count), unit)
 			}
 			directory, source, value := b.TempDir(), rand.NewChaCha8([32]byte{}), make([]byte, 1000)
 			testutil.Must(source.Read(value))

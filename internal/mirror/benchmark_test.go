@@ -11,10 +11,10 @@ import (
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -53,10 +53,10 @@ func BenchmarkAddEntries(b *testing.B) {
 				c.mirror.Restart(c.mirror.Disk)
 				c.mirror.WaitUntilReady()
 				c.addCheckpoint(0, size)
-				cpuTime -= parallelism.ReadCPUTime()
+				cpuTime -= tuning.ReadCPUTime()
 				b.StartTimer()
 				requireStatus(b, c.postStream(mirrorapi.PathAddEntries, bytes.NewReader(encoding.body), encoding.contentEncoding), http.StatusOK, "")
-				cpuTime += parallelism.ReadCPUTime()
+				cpuTime += tuning.ReadCPUTime()
 			}
 			b.ReportMetric(float64(cpuTime)/float64(b.N*size), "cpu-ns/entry")
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/entry")

@@ -24,11 +24,10 @@ import (
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/hugepages"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/telemetry"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/internal/useragent"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -46,7 +45,7 @@ type node struct {
 	logger     *slog.Logger
 	registry   *prometheus.Registry
 	loop       *eventloop.Runner
-	probe      *parallelism.Probe
+	probe      *tuning.Probe
 	mux        *rpc.Mux
 	admin      *admin.Server
 	recorder   *audit.Recorder // set by run
@@ -112,9 +111,9 @@ func Serve(ctx context.Context, configPath string) error {
 	}
 	defer n.watchOwner()()
 
-	defer runtime.KeepAlive(hugepages.NewBallast(n.config.GCHeadroomMiB << 20))
-	hugepages.AdviseHeap()
-	go hugepages.CollapseProgram() // It may read the whole file.
+	defer runtime.KeepAlive(tuning.NewBallast(n.config.GCHeadroomMiB << 20))
+	tuning.AdviseHeap()
+	go tuning.CollapseProgram() // It may read the whole file.
 	return n.run(ctx, hangups)
 }
 
@@ -167,7 +166,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	defer stopAudit()
 	defer n.serveStatus().Close()
 
-	if n.probe, err = parallelism.NewProbe(); err != nil {
+	if n.probe, err = tuning.NewProbe(); err != nil {
 		return err
 	}
 	defer n.probe.Close()

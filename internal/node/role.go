@@ -8,8 +8,8 @@ import (
 
 	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // role connects a running role to its process. getStatus and close are required. No function is called on the event
@@ -65,14 +65,14 @@ func (n *node) startRole() (started *role, err error) {
 
 // governThreads adapts GOMAXPROCS to the load of started until ctx ends.
 func (n *node) governThreads(ctx context.Context, started *role) {
-	workload := parallelism.Requests
+	workload := tuning.Requests
 	switch n.config.Role {
 	case config.RoleSequencer, config.RoleMirror:
-		workload = parallelism.Pipeline
+		workload = tuning.Pipeline
 	case config.RoleFrontend:
-		workload = parallelism.Frontend
+		workload = tuning.Frontend
 	}
-	parallelism.Run(ctx, workload, func() time.Duration {
+	tuning.GovernThreads(ctx, workload, func() time.Duration {
 		startTime := time.Now()
 		n.probe.WaitForCPU()
 		if started.estimateCPUDelay == nil {

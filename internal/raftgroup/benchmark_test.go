@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/parallelism"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // offerLoad proposes commandCount commands of 100 to 700 bytes, each with one read, at a fixed
@@ -62,9 +62,9 @@ func BenchmarkCommands(b *testing.B) {
 			b.Run(fmt.Sprintf("rate=%d/linger=%v/defer=%v", rate, variant.linger, variant.deferCommitNotices), func(b *testing.B) {
 				g := startNetworkGroup(b, Limits{MaxLinger: variant.linger}, variant.deferCommitNotices)
 				g.waitUntilReady()
-				startCPU := parallelism.ReadCPUTime()
+				startCPU := tuning.ReadCPUTime()
 				latencies := g.offerLoad(b.N*rate, rate)
-				b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(len(latencies)), "cpu-us/command")
+				b.ReportMetric(float64((tuning.ReadCPUTime()-startCPU).Microseconds())/float64(len(latencies)), "cpu-us/command")
 				b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 			})
 		}
@@ -74,9 +74,9 @@ func BenchmarkCommands(b *testing.B) {
 // BenchmarkIdle reports the share of one core that three idle replicas use.
 func BenchmarkIdle(b *testing.B) {
 	startNetworkGroup(b, Limits{}, true).waitUntilReady()
-	startCPU, duration := parallelism.ReadCPUTime(), time.Duration(b.N)*time.Second
+	startCPU, duration := tuning.ReadCPUTime(), time.Duration(b.N)*time.Second
 	time.Sleep(duration)
-	b.ReportMetric(100*(parallelism.ReadCPUTime()-startCPU).Seconds()/duration.Seconds(), "cpu-percent")
+	b.ReportMetric(100*(tuning.ReadCPUTime()-startCPU).Seconds()/duration.Seconds(), "cpu-percent")
 }
 
 // BenchmarkSnapshot times the return of an empty disk. An iteration is 250,000 commands, or

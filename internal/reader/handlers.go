@@ -8,8 +8,8 @@ import (
 
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/workerpool"
@@ -108,7 +108,7 @@ func (r *Reader) checkViewAge() (time.Duration, error) {
 
 // waitForView calls done, on any goroutine, with the first view that satisfies isCurrent, or else
 // with the latest one after the timeout of waiters.
-func (r *Reader) waitForView(waiters *longpoll.Queue, isCurrent func(*view) bool, done func(*view)) {
+func (r *Reader) waitForView(waiters *eventloop.WaitQueue, isCurrent func(*view) bool, done func(*view)) {
 	if current := r.view.Load(); !current.ready || isCurrent(current) {
 		done(current)
 		return
@@ -121,7 +121,7 @@ func (r *Reader) waitForView(waiters *longpoll.Queue, isCurrent func(*view) bool
 // handleSerial registers a method that reads about one certified entry. The frontend may know of the
 // entry a moment before the reader does.
 func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readerapi.SerialRequest, Reply],
-	waiters *longpoll.Queue, jobs chan<- func(), readsTiles bool, read func(*view, mtc.Serial) (*Reply, error),
+	waiters *eventloop.WaitQueue, jobs chan<- func(), readsTiles bool, read func(*view, mtc.Serial) (*Reply, error),
 ) {
 	method.Handle(mux, func(request *readerapi.SerialRequest, reply func(*Reply, error)) {
 		r.waitForView(waiters, func(v *view) bool { return v.hasSerial(request.Serial) }, func(v *view) {

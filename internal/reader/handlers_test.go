@@ -7,7 +7,6 @@ import (
 
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
@@ -16,7 +15,7 @@ import (
 func TestStalledReaderGivesNoStatusBeyondItsView(t *testing.T) {
 	loop := eventloop.New()
 	defer loop.Stop()
-	r := &Reader{config: Config{Loop: loop}, lookupWaiters: longpoll.NewQueue(loop, time.Millisecond, 1)}
+	r := &Reader{config: Config{Loop: loop}, lookupWaiters: eventloop.NewWaitQueue(loop, time.Millisecond, 1)}
 	r.view.Store(&view{ready: true})
 	for age, expected := range map[time.Duration]error{-time.Hour: nil, 2 * readerapi.MaxViewAge: rpc.ErrUnavailable} {
 		r.confirmationTime.Store(new(loop.Monotonic() - age))

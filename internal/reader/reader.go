@@ -19,7 +19,6 @@ import (
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -79,7 +78,7 @@ type Reader struct {
 	revokedRanges     atomic.Pointer[revokedRangeDocument]
 
 	// Proofs for issuance have their own queue and workers, so that no other request delays them.
-	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
+	proofWaiters, lookupWaiters, keyWaiters *eventloop.WaitQueue
 	proofJobs, lookupJobs, archiveJobs      chan func()
 
 	ctx        context.Context
@@ -120,9 +119,9 @@ func Start(config Config) (r *Reader, err error) {
 		config:        config,
 		seals:         logstore.NewSealStore(config.Tiles.FS, config.Tiles.FS.PathJoin(config.Tiles.Directory, logstore.SealDirectoryName)),
 		sealedSizes:   sealedSizeQueries{next: make(map[uint16]*sealedSizeQuery)},
-		proofWaiters:  longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
-		lookupWaiters: longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
-		keyWaiters:    longpoll.NewQueue(config.Loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
+		proofWaiters:  eventloop.NewWaitQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
+		lookupWaiters: eventloop.NewWaitQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
+		keyWaiters:    eventloop.NewWaitQueue(config.Loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 		viewChanges:   make(chan struct{}, 1),
 		proofJobs:     make(chan func(), maxQueuedJobs),
 		lookupJobs:    make(chan func(), maxQueuedJobs),

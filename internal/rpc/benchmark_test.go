@@ -7,8 +7,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // BenchmarkCall reports the CPU time of both ends for a call that has its own frames, for one that shares them, and
@@ -27,7 +27,7 @@ func BenchmarkCall(b *testing.B) {
 			request := &acme.Identifier{Value: string(make([]byte, workload.byteCount))}
 			b.ReportAllocs()
 			b.ResetTimer()
-			startTime := parallelism.ReadCPUTime()
+			startTime := tuning.ReadCPUTime()
 			var callers sync.WaitGroup
 			for first := range workload.callerCount {
 				callers.Go(func() {
@@ -40,7 +40,7 @@ func BenchmarkCall(b *testing.B) {
 				})
 			}
 			callers.Wait()
-			b.ReportMetric(float64(parallelism.ReadCPUTime()-startTime)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(tuning.ReadCPUTime()-startTime)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }

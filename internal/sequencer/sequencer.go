@@ -18,7 +18,6 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
@@ -66,7 +65,7 @@ type Sequencer struct {
 
 	changePosted bool
 	// confirmations wait for applied entries, and longPolls for any other change.
-	confirmations, longPolls *longpoll.Queue
+	confirmations, longPolls *eventloop.WaitQueue
 	cancelTick               func()
 	status                   atomic.Pointer[Status]
 }
@@ -78,8 +77,8 @@ func Start(config Config) (*Sequencer, error) {
 	loop := config.Raft.Loop
 	s := &Sequencer{
 		config: config, loop: loop, logger: config.Raft.Logger,
-		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
-		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
+		confirmations: eventloop.NewWaitQueue(loop, confirmTimeout, maxWaitingRequests),
+		longPolls:     eventloop.NewWaitQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 	}
 	s.machine = state.NewMachine(state.Options{
 		InitialLog: config.InitialLog, TruncateStore: s.truncateStore, FlushState: func() error { return s.replica.FlushState() },

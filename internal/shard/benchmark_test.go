@@ -18,10 +18,10 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -151,7 +151,7 @@ func BenchmarkOrders(b *testing.B) {
 	const rate = 20_000
 	g := startBenchmarkGroup(b)
 	accounts := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 1)), 1.01, 1, benchmarkAccountCount-1)
-	orderCount, startTime, startCPU, startLoopCPU := b.N*rate, time.Now(), parallelism.ReadCPUTime(), g.readLoopCPUTime()
+	orderCount, startTime, startCPU, startLoopCPU := b.N*rate, time.Now(), tuning.ReadCPUTime(), g.readLoopCPUTime()
 	var group sync.WaitGroup
 	inProgress := make(chan struct{}, 2*rate)
 	for index := range orderCount {
@@ -166,6 +166,6 @@ func BenchmarkOrders(b *testing.B) {
 		})
 	}
 	group.Wait()
-	b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(orderCount), "cpu-us/order")
+	b.ReportMetric(float64((tuning.ReadCPUTime()-startCPU).Microseconds())/float64(orderCount), "cpu-us/order")
 	b.ReportMetric(float64((g.readLoopCPUTime()-startLoopCPU).Microseconds())/float64(orderCount), "loop-us/order")
 }

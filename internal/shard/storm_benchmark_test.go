@@ -18,11 +18,11 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -88,7 +88,7 @@ func BenchmarkStorm(b *testing.B) {
 	addRounds(getAgedTime, func(site int, now time.Time) *OfflineOrder { return makeSiteOrder(site, now, serial) })
 	b.ReportMetric(readMemoryMiB(b, "VmRSS"), "aged-MiB")
 
-	startCPU := parallelism.ReadCPUTime()
+	startCPU := tuning.ReadCPUTime()
 	addRounds(func(index int) time.Time { return stormTime.Add(time.Duration(index) * time.Second / stormRate) }, func(index int, now time.Time) *OfflineOrder {
 		site := index * 7_368_787 % siteCount // The factor is prime.
 		built := makeSiteOrder(site, now, serial)
@@ -104,7 +104,7 @@ func BenchmarkStorm(b *testing.B) {
 		return built
 	})
 	testutil.RequireNoError(b, o.Close())
-	b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(siteCount), "cpu-us/renewal")
+	b.ReportMetric(float64((tuning.ReadCPUTime()-startCPU).Microseconds())/float64(siteCount), "cpu-us/renewal")
 	b.ReportMetric(readMemoryMiB(b, "VmHWM"), "peak-MiB")
 
 	o = nil

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -58,7 +58,7 @@ func newStoreProver(store *tilestore.Store) proveFunc {
 // measureProofs times proofs at random indexes among the last entryCount, and then verifies up to 1,000 of them.
 func measureProofs(b *testing.B, store *tilestore.Store, entryCount uint64, prove proveFunc) {
 	start, tree, samples := store.Size()-entryCount, mtc.Subtree{End: store.Size()}, map[uint64][]mtc.Hash{}
-	startCPUTime := parallelism.ReadCPUTime()
+	startCPUTime := tuning.ReadCPUTime()
 	for b.Loop() {
 		index := start + rand.Uint64N(tree.End-start)
 		proof, err := prove(index)
@@ -67,7 +67,7 @@ func measureProofs(b *testing.B, store *tilestore.Store, entryCount uint64, prov
 			samples[index] = proof
 		}
 	}
-	b.ReportMetric(float64(b.N)/(parallelism.ReadCPUTime()-startCPUTime).Seconds(), "proofs/cpu-s")
+	b.ReportMetric(float64(b.N)/(tuning.ReadCPUTime()-startCPUTime).Seconds(), "proofs/cpu-s")
 	root, err := store.Root(tree.End)
 	testutil.RequireNoError(b, err)
 	for index, proof := range samples {
@@ -145,15 +145,15 @@ func BenchmarkAppend(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			store := openBenchmarkStore(b, vfs.Default, b.TempDir())
 			var appendDuration time.Duration
-			startCPUTime := parallelism.ReadCPUTime()
+			startCPUTime := tuning.ReadCPUTime()
 			for b.Loop() {
-				appendCPUTime := parallelism.ReadCPUTime()
+				appendCPUTime := tuning.ReadCPUTime()
 				testutil.RequireNoError(b, appendBatch(store))
-				appendDuration += parallelism.ReadCPUTime() - appendCPUTime
+				appendDuration += tuning.ReadCPUTime() - appendCPUTime
 				testutil.RequireNoError(b, store.Sync())
 			}
 			b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(store.Size()), "append-cpu-ns/entry")
-			b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPUTime).Nanoseconds())/float64(store.Size()), "total-cpu-ns/entry")
+			b.ReportMetric(float64((tuning.ReadCPUTime()-startCPUTime).Nanoseconds())/float64(store.Size()), "total-cpu-ns/entry")
 		})
 	}
 	run("entries", func(store *tilestore.Store) error { return store.Append(store.Size(), entries, hashes) })

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 const (
@@ -52,7 +52,7 @@ func measureChecks(b *testing.B, name string, check func(name string) ([]byte, *
 	b.Run(name, func(b *testing.B) {
 		b.ReportAllocs()
 		var group sync.WaitGroup
-		start, startCPU := time.Now(), parallelism.ReadCPUTime()
+		start, startCPU := time.Now(), tuning.ReadCPUTime()
 		for index := range b.N {
 			time.Sleep(time.Until(start.Add(time.Duration(index/checksPerMillisecond) * time.Millisecond)))
 			group.Go(func() {
@@ -62,7 +62,7 @@ func measureChecks(b *testing.B, name string, check func(name string) ([]byte, *
 			})
 		}
 		group.Wait()
-		b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
+		b.ReportMetric(float64((tuning.ReadCPUTime()-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 		b.ReportMetric(0, "ns/op")
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/hugepages"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // A storm leaves a counter for each name set, 20 million on a shard of two. They have few different intervals, and each expires a
@@ -53,7 +53,7 @@ type partition struct {
 	// multiplier is odd and random, so that nobody can choose names whose slots are adjacent.
 	multiplier uint64
 	intervals  intervalTable
-	slots      *hugepages.Array[slot] // at most 4/5 full
+	slots      *tuning.HugeArray[slot] // at most 4/5 full
 	usedCount  int
 
 	others map[uint64]record
@@ -62,7 +62,7 @@ type partition struct {
 }
 
 func newPartition(multiplier uint64) partition {
-	return partition{multiplier: multiplier | 1, slots: hugepages.NewArray[slot](minSlotCount), others: make(map[uint64]record)}
+	return partition{multiplier: multiplier | 1, slots: tuning.NewHugeArray[slot](minSlotCount), others: make(map[uint64]record)}
 }
 
 const minSlotCount = 8
@@ -120,7 +120,7 @@ func (p *partition) appendRecord(key uint64, stored record) {
 		return
 	}
 	if previous := p.slots; p.usedCount == len(previous.Items) {
-		p.slots = hugepages.NewArray[slot](2 * p.usedCount)
+		p.slots = tuning.NewHugeArray[slot](2 * p.usedCount)
 		copy(p.slots.Items, previous.Items)
 		previous.Free()
 	}
@@ -164,7 +164,7 @@ func (p *partition) hasExpired(s slot, now time.Duration) bool {
 func (p *partition) resize(now time.Duration) {
 	retained := slices.DeleteFunc(p.slots.Items, func(s slot) bool { return s.second == 0 || p.hasExpired(s, now) })
 	previous := p.slots
-	p.slots, p.usedCount = hugepages.NewArray[slot](minSlotCount+len(retained)*7/4), 0
+	p.slots, p.usedCount = tuning.NewHugeArray[slot](minSlotCount+len(retained)*7/4), 0
 	for _, moved := range retained {
 		p.putSlot(moved)
 	}

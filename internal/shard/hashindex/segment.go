@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"heliotrope.example/mtca/internal/hugepages"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 const (
@@ -35,13 +35,13 @@ func parseTag(prefix []byte) tag {
 // It never grows and has no deletion, so lookups need no lock.
 type segment struct {
 	first uint32
-	slots *hugepages.Array[uint32]
+	slots *tuning.HugeArray[uint32]
 	// Only the writer reads these.
 	recordCount, capacity int
 }
 
 func newSegment(first uint32, capacity int) *segment {
-	return &segment{first: first, slots: hugepages.NewArray[uint32](capacity + capacity/4), capacity: capacity}
+	return &segment{first: first, slots: tuning.NewHugeArray[uint32](capacity + capacity/4), capacity: capacity}
 }
 
 // hasRoomFor reports whether a full generation with number fits.

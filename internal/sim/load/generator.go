@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
 	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testdns"
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 
@@ -56,7 +56,7 @@ type Generator struct {
 	pending     sync.WaitGroup // orders and landmark fetches
 	// A backlog probe waits until this process has handled the input that is ready. Go runs new goroutines before it polls
 	// the network, so a busy generator would otherwise keep starting orders while the responses of older ones time out.
-	backlogProbes   [2]*parallelism.Probe
+	backlogProbes   [2]*tuning.Probe
 	inFlight        [2]atomic.Int64
 	landmarkFetches atomic.Int64
 	dueLandmarks    chan *landmarkFetch // has room for all of them
@@ -201,7 +201,7 @@ func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 		return nil, err
 	}
 	for stream := range g.backlogProbes {
-		if g.backlogProbes[stream], err = parallelism.NewProbe(); err != nil {
+		if g.backlogProbes[stream], err = tuning.NewProbe(); err != nil {
 			return nil, err
 		}
 		defer g.backlogProbes[stream].Close()

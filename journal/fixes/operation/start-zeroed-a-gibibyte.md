@@ -2,7 +2,7 @@
 
 **Found by** a stack dump of a slow start on starved cores, once in about 160 cluster starts. Under a memory limit, the kernel would have killed that node.
 
-**Cause.** `hugepages.AdviseHeap` allocates 1 GiB only to learn its addresses. The runtime leaves new pages untouched, but zeroes all of an object if one of its
+**Cause.** `tuning.AdviseHeap` allocates 1 GiB only to learn its addresses. The runtime leaves new pages untouched, but zeroes all of an object if one of its
 pages was used before. That happens once a collection has freed the end of the heap.
 
 **Fix.** The allocation comes from `strings.Builder.Grow`, which never zeroes. Releasing the free pages first would leave a race with other goroutines, and
@@ -13,4 +13,4 @@ deleting the advice would cost about 6% of a frontend's CPU time.
 **Test.** `TestAdviceAndBallastTouchNoMemoryAfterACollection`. With one attempt instead of ten it missed the bug in 5 of 20 runs.
 
 **The same mistake** was in the collector's ballast, which came from `make`. It showed as two equal frontends whose resident memory differed by exactly `gc_headroom_mib`.
-Both blocks now come from `hugepages.NewBallast`.
+Both blocks now come from `tuning.NewBallast`.

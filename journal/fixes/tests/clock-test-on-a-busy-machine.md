@@ -9,4 +9,4 @@ The look-up's 503 did not recur in that build; overload is the presumed cause.
 An independent reading (model-labelled) found that the first fix tolerated too much: every error of a registration, and overload for 90 s.
 
 **Cost.** None in the product. With 7 to 11 clusters on 2 cores, the test still exceeds the timeouts of the start or of the final reading of orders.
-In one slow start, a stack dump showed a node zeroing the 1 GiB allocation of `hugepages.AdviseHeap`, [a bug of its own](../operation/start-zeroed-a-gibibyte.md).
+In one slow start, a stack dump showed a node zeroing the 1 GiB allocation of `tuning.AdviseHeap`, [a bug of its own](../operation/start-zeroed-a-gibibyte.md).

@@ -1,7 +1,4 @@
-// Package parallelism keeps GOMAXPROCS close to what the load needs. With many more threads than
-// work, each request wakes a sleeping thread on a core with cold caches, which costs a node up to a
-// third of its CPU time (journal/parallelism.md).
-package parallelism
+package tuning
 
 import (
 	"context"
@@ -104,10 +101,10 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	return g.limit
 }
 
-// Run adjusts GOMAXPROCS, never above its default, until ctx ends. measureDelay returns how
+// GovernThreads adjusts GOMAXPROCS, never above its default, until ctx ends. measureDelay returns how
 // long a request that arrives now would wait for the CPU. Unlike CPU time, that also shows a
 // lack of threads on a machine whose cores other processes use too.
-func Run(ctx context.Context, workload Workload, measureDelay func() time.Duration) {
+func GovernThreads(ctx context.Context, workload Workload, measureDelay func() time.Duration) {
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.SetDefaultGOMAXPROCS()
 	g := governor{workload: workload, limit: maxLimit, maxLimit: maxLimit}

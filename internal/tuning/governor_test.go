@@ -1,4 +1,4 @@
-package parallelism
+package tuning
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package longpoll_test
+package eventloop_test
 
 import (
 	"fmt"
@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
@@ -16,7 +16,7 @@ func TestQueueReleasesOnChangeTimeoutAndOverflow(t *testing.T) {
 	defer world.Close()
 	var outcomes []string
 	world.AddMachine("node", rpc.RoleReader, func(p *simenv.Process) func() {
-		queue, value := longpoll.NewQueue(p, time.Second, 2), 0
+		queue, value := eventloop.NewWaitQueue(p, time.Second, 2), 0
 		waitFor := func(expected int) {
 			queue.Wait(func() bool { return value >= expected }, func(ready bool) {
 				outcomes = append(outcomes, fmt.Sprint(expected, " ", ready, " ", world.Elapsed().Round(100*time.Millisecond)))

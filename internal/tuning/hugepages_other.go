@@ -1,6 +1,6 @@
 //go:build !linux
 
-package hugepages
+package tuning
 
 // AdviseHeap does nothing, because only Linux has transparent huge pages.
 func AdviseHeap() {}

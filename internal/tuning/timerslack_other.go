@@ -1,6 +1,6 @@
 //go:build !linux
 
-package parallelism
+package tuning
 
 // RaiseTimerSlack does nothing, because only Linux has a timer slack.
 func RaiseTimerSlack() {}

@@ -1,17 +1,14 @@
-// Package longpoll holds requests on an event loop until their condition is true.
-package longpoll
+package eventloop
 
 import (
 	"slices"
 	"time"
-
-	"heliotrope.example/mtca/internal/eventloop"
 )
 
-// Queue is a bounded list of waiting requests that share one timeout, and so one timer. Its
-// methods run on the loop.
-type Queue struct {
-	loop    eventloop.Loop
+// WaitQueue delays a bounded number of long polls until their condition is true. They share one timeout, and so one
+// timer. Its methods run on the loop.
+type WaitQueue struct {
+	loop    Loop
 	timeout time.Duration
 	limit   int
 
@@ -25,14 +22,14 @@ type waiter struct {
 	done     func(ready bool)
 }
 
-// NewQueue returns a queue for at most limit requests.
-func NewQueue(loop eventloop.Loop, timeout time.Duration, limit int) *Queue {
-	return &Queue{loop: loop, timeout: timeout, limit: limit}
+// NewWaitQueue returns a queue for at most limit requests.
+func NewWaitQueue(loop Loop, timeout time.Duration, limit int) *WaitQueue {
+	return &WaitQueue{loop: loop, timeout: timeout, limit: limit}
 }
 
-// Wait calls done(true) as soon as isReady holds, now or at a Notify. It calls done(false) after
+// Wait calls done(true) as soon as isReady returns true, now or at a Notify. It calls done(false) after
 // the timeout, or at once if the queue is full.
-func (q *Queue) Wait(isReady func() bool, done func(ready bool)) {
+func (q *WaitQueue) Wait(isReady func() bool, done func(ready bool)) {
 	if ready := isReady(); ready || len(q.waiters) >= q.limit {
 		done(ready)
 		return
@@ -42,12 +39,12 @@ func (q *Queue) Wait(isReady func() bool, done func(ready bool)) {
 }
 
 // Notify evaluates the condition of every waiting request.
-func (q *Queue) Notify() {
+func (q *WaitQueue) Notify() {
 	q.release(true, func(candidate waiter) bool { return candidate.isReady() })
 }
 
 // release removes the waiters that match before it calls any of them, so that done may call Wait.
-func (q *Queue) release(ready bool, matches func(waiter) bool) {
+func (q *WaitQueue) release(ready bool, matches func(waiter) bool) {
 	var released []waiter
 	q.waiters = slices.DeleteFunc(q.waiters, func(candidate waiter) bool {
 		if !matches(candidate) {
@@ -61,7 +58,7 @@ func (q *Queue) release(ready bool, matches func(waiter) bool) {
 	}
 }
 
-func (q *Queue) setTimer() {
+func (q *WaitQueue) setTimer() {
 	if q.timerSet || len(q.waiters) == 0 {
 		return
 	}
