@@ -162,6 +162,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The storm on separate machines](storm.md)
 - [The storm mix on separate machines](storm-mix.md) †
 - [Rehearsing the renewal storm](storm-rehearsal.md)
+- [The renewal storm on separate machines](renewal-storm.md)
 - [The renewal storm on 8 cores](eight-cores.md)
 
 ## Tests and reviews

@@ -45,6 +45,7 @@ class Storm:
             self.add_nodes(shard, [shard_hosts[(index + offset) % len(shard_hosts)] for offset in range(REPLICA_COUNT)], shard)
         for prefix, role in ("wal-archive", "archive"), ("frontend", "frontend"), ("reader", "reader"), ("mirror", "mirror"):
             self.add_nodes(prefix, self.hosts[role], "")
+        self.spare_frontends = self.list_nodes("frontend")[arguments.frontend_count:] if arguments.frontend_count else []
         self.local_nodes = [node for node in self.nodes if node.host == self.host]
 
     def add_nodes(self, prefix, hosts, group):
@@ -237,12 +238,13 @@ mirrors = {format_nodes("mirror", format_mirror)}
 
     def offer_load(self, instance):
         arguments, generators = self.arguments, self.hosts["generator"]
-        flags = [f"--metrics={node.name}=http://{node.host}:{node.port + 1}/metrics" for node in self.nodes] if instance == 0 else []
+        nodes = [node for node in self.nodes if node not in self.spare_frontends]
+        flags = [f"--metrics={node.name}=http://{node.host}:{node.port + 1}/metrics" for node in nodes] if instance == 0 else []
         self.run_simulator(
             "load", "--storm-mix", "--renewal-fraction=1", "--population", self.node_directory, "--renewed-count", arguments.renewed_count,
             "--instance", instance, "--generators", ",".join(generators), "--rate", arguments.rate / len(generators), "--max-in-flight=100000",
             "--start-at", format_time(arguments.start_at), f"--warm-up={arguments.warm_up}s", f"--ramp={arguments.warm_up / 2}s", f"--duration={arguments.duration}s",
-            "--directory", self.get_acme_url() + "/directory", "--frontends", ",".join(f"{node.host}:{node.port + 2}" for node in self.list_nodes("frontend")),
+            "--directory", self.get_acme_url() + "/directory", "--frontends", ",".join(f"{node.host}:{node.port + 2}" for node in self.list_nodes("frontend") if node in nodes),
             "--tls-root", self.node_directory / "tls-root.pem", "--trust", self.node_directory / "trust.json", "--log-url", self.list_reader_urls()[0] + "/1",
             "--landmark-fraction=1", "--landmark-wait=0s", f"--http01-listen={self.host}:{self.http01_port}", f"--dns-listen={self.host}:{self.dns_port}",
             "--history", self.directory / "history", "--json", self.directory / "load.json", "--certificate-out", self.directory / "certificate.pem",
@@ -288,7 +290,7 @@ mirrors = {format_nodes("mirror", format_mirror)}
         reports = [self.download_file(host, "load.json", self.directory / f"load-{host}.json") for host in self.hosts["generator"]]
         self.run_simulator("merge", *reports, "--json", self.output / "storm.json")
         print(f"\n{'machine':16}cores  busy stolen    GB  roles")
-        for host in dict.fromkeys(host for role in ROLES[1:] for host in self.hosts[role]):
+        for host in dict.fromkeys([node.host for node in self.nodes if node not in self.spare_frontends] + self.hosts["generator"] + self.hosts["auditor"]):
             usage, roles = self.download_json(host, "machine.json"), [role for role in ROLES if host in self.hosts[role]]
             print(f"{host:16}{usage['cores']:5}{usage['busy']:6.2f}{usage['stolen']:7.2f}{usage['stored_gb']:6.1f}  {' '.join(roles)}")
 
@@ -369,10 +371,11 @@ def main():
     parser.add_argument("--shards", type=int, help="number of shards, for all steps; default: one for each shard machine")
     parser.add_argument("--base-port", type=int, default=7000, help="first port, for all steps; each node takes 3")
     parser.add_argument("--size", type=int, default=40_000_000, help="populate: number of certificates")
-    parser.add_argument("--landmark-interval", default="7m", help="populate: providers fetch the small forms after each landmark")
+    parser.add_argument("--landmark-interval", default="13m", help="populate: providers fetch the small forms after each landmark")
     parser.add_argument("--start-at", type=int, help="run: Unix time at which the warm-up starts")
     parser.add_argument("--warm-up", type=int, default=30, help="run: its seconds; the rate rises during the first half")
     parser.add_argument("--rate", type=float, default=50_000, help="run: orders per second of all generators")
+    parser.add_argument("--frontend-count", type=int, help="run and report: use only this many frontends; the others' machines need not exist")
     parser.add_argument("--duration", type=int, default=785, help="run: seconds after the warm-up")
     parser.add_argument("--renewed-count", type=int, default=0, help="run: number of certificates that earlier runs have renewed")
     parser.add_argument("--kill", action="append", default=[], metavar="SECONDS:TARGET",
