@@ -53,7 +53,7 @@ func (l *leader) handleBacklogGrowth() {
 		if caIndex == len(l.submitters) {
 			l.submitters = append(l.submitters, &submitter{leader: l, caIndex: caIndex, maxByteCount: maxRunBytes})
 		}
-		if finalized, certified := l.state.CountCAEntries(caIndex); finalized > certified {
+		if finalized, certified := l.state.Streams.CountCAEntries(caIndex); finalized > certified {
 			l.submitters[caIndex].age.recordGrowth(finalized, l.loop.Monotonic())
 			l.submitters[caIndex].resume()
 		}
@@ -61,14 +61,14 @@ func (l *leader) handleBacklogGrowth() {
 }
 
 func (l *leader) updateBacklogMetric() {
-	finalized, certified := l.state.CountEntries()
+	finalized, certified := l.state.Streams.CountEntries()
 	l.metrics.backlog.Set(float64(finalized - certified))
 }
 
 // handleBacklogDecrease is called when the backlog of s has shrunk.
 func (s *submitter) handleBacklogDecrease() {
 	s.updateBacklogMetric()
-	_, certified := s.state.CountCAEntries(s.caIndex)
+	_, certified := s.state.Streams.CountCAEntries(s.caIndex)
 	s.age.marks = slices.DeleteFunc(s.age.marks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
 	s.age.progressTime = s.loop.Monotonic()
 	s.releaseWaiters()
@@ -82,7 +82,7 @@ func (s *submitter) describeBacklog() shardapi.Backlog {
 	if now-s.age.marks[0].time > maxBacklogAge {
 		limit = oldBacklogLimit
 	}
-	finalized, certified := s.state.CountCAEntries(s.caIndex)
+	finalized, certified := s.state.Streams.CountCAEntries(s.caIndex)
 	return shardapi.Backlog{StallTime: now - max(s.age.marks[0].time, s.age.progressTime), IsFull: finalized-certified >= limit}
 }
 
@@ -106,7 +106,7 @@ func (l *leader) admitOrder() error {
 }
 
 func (l *leader) admitFinalization(caIndex int) error {
-	if finalized, certified := l.state.CountCAEntries(caIndex); finalized-certified >= backlogLimit {
+	if finalized, certified := l.state.Streams.CountCAEntries(caIndex); finalized-certified >= backlogLimit {
 		return l.rejectForBacklog()
 	}
 	return nil
@@ -114,6 +114,6 @@ func (l *leader) admitFinalization(caIndex int) error {
 
 func (l *leader) rejectForBacklog() error {
 	l.metrics.shed.Inc()
-	finalized, certified := l.state.CountEntries()
+	finalized, certified := l.state.Streams.CountEntries()
 	return fmt.Errorf("%w: %d entries await certification", rpc.ErrOverloaded, finalized-certified)
 }

@@ -134,14 +134,14 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 	request.Limits, request.IsMissingEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
 	now, started := s.loop.Now(), s.state.GetMetadata().Layout
 	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) error {
-		err := s.state.ReadHistory(reader, request, now)
+		err := s.state.Renewals.ReadHistory(reader, request, now)
 		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
 		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID
-			replacement, err = s.state.FindReplacement(reader, *request.Replaced, false)
+			replacement, err = s.state.Renewals.FindReplacement(reader, *request.Replaced, false)
 			request.IsMissingEarlierMark = replacement == shardapi.OrderID{}
 		}
-		return errors.Join(err, s.state.FindReusable(reader, order, now))
+		return errors.Join(err, s.state.Controls.FindReusable(reader, order, now))
 	}, func(err error) {
 		if err == nil && request.Predecessor != nil && request.Replaced == nil {
 			err = deniedError{}
@@ -164,9 +164,9 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 			return replacement, err
 		}
 		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.GetMetadata().Era, s.replica.GetOverrideID(), true
-		err = s.state.ConfirmReused(s.replica.BufferedState(), &command.Order)
+		err = s.state.Controls.ConfirmReused(s.replica.BufferedState(), &command.Order)
 		if err == nil && request.Replaced != nil {
-			replacement, err = s.state.FindReplacement(s.replica.BufferedState(), *request.Replaced, command.IsMissingEarlierMark)
+			replacement, err = s.state.Renewals.FindReplacement(s.replica.BufferedState(), *request.Replaced, command.IsMissingEarlierMark)
 		}
 		return replacement, s.reportReadError(err)
 	})
@@ -180,7 +180,7 @@ func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func
 		s.proposeValidationCommand(request, done)
 		return
 	}
-	stored, err := s.state.DescribeAuthorization(s.replica.BufferedState(), request.ID)
+	stored, err := s.state.Orders.DescribeAuthorization(s.replica.BufferedState(), request.ID)
 	if err != nil {
 		done(s.reportReadError(err))
 		return
@@ -239,7 +239,7 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 			err = cmp.Or(s.checkSequenceNumbers(), l.admitFinalization(request.CAIndex), s.checkLease(request.LeaseEnd))
 		}
 		if err == nil {
-			err = s.reportReadError(s.state.FailIfOverridden(s.replica.BufferedState(), command, s.replica.GetOverrideID()))
+			err = s.reportReadError(s.state.Orders.FailIfOverridden(s.replica.BufferedState(), command, s.replica.GetOverrideID()))
 		}
 		if err == nil {
 			err = l.limitFinalization(command)
@@ -275,7 +275,7 @@ func (l *leader) checkIssuance(request *shardapi.FinalizeRequest) error {
 // respondWithOrder replies with the state of an order, after the wait that request asks for.
 func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
 	reader := s.replica.BufferedState()
-	current, err := s.state.GetOrderState(reader, request.ID)
+	current, err := s.state.Orders.GetState(reader, request.ID)
 	if err != nil {
 		return err
 	}
@@ -301,10 +301,10 @@ func mustWait(request *shardapi.OrderRequest, current *shardapi.OrderState) bool
 }
 
 func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	return s.state.DescribeAuthorization(s.replica.BufferedState(), *id)
+	return s.state.Orders.DescribeAuthorization(s.replica.BufferedState(), *id)
 }
 
 func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
-	replacement, err := s.state.FindReplacement(s.replica.BufferedState(), claim.Replaced, false)
+	replacement, err := s.state.Renewals.FindReplacement(s.replica.BufferedState(), claim.Replaced, false)
 	return &shardapi.ReplacementReply{ID: replacement}, err
 }

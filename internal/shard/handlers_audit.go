@@ -35,7 +35,7 @@ func (s *Shard) respondToSearch(request *audit.FindRequest, reply func(*audit.Pa
 		reply(nil, fmt.Errorf("%w: %d audit queries are in progress", rpc.ErrOverloaded, s.searchCount))
 	default:
 		s.searchCount++
-		readPage := s.state.StartAuditSearch(request)
+		readPage := s.state.Trails.StartSearch(request)
 		queueSnapshotRead(s, new(readQueue), func(_ *state.State, snapshot writebuffer.Reader) (*audit.Page, error) {
 			return readPage(snapshot)
 		}, func(page *audit.Page, err error) {

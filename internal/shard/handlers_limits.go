@@ -43,10 +43,10 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 // limitOrder selects the exemption of command.Order and sets command.Charges, or returns a deniedError.
 func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *shardapi.OrderLimits) error {
 	order := &command.Order
-	if existing, _, err := l.state.GetOrder(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
+	if existing, _, err := l.state.Orders.Get(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
 		return l.reportReadError(err) // The request is a repetition.
 	}
-	demands := l.state.SelectExemption(order, limits, l.stampTime)
+	demands := l.state.Renewals.SelectExemption(order, limits, l.stampTime)
 	for _, demand := range limits.QuotaRequests {
 		if order.Exemption < demand.WaivedBy {
 			demands = append(demands, demand)
@@ -68,7 +68,7 @@ func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
 	if refusal == nil || request.Stage != shardapi.FinalizationSequenced {
 		return nil
 	}
-	order, stage, err := l.state.GetOrder(l.replica.BufferedState(), request.Issuance.Order)
+	order, stage, err := l.state.Orders.Get(l.replica.BufferedState(), request.Issuance.Order)
 	if order == nil || stage >= shardapi.FinalizationSequenced {
 		return l.reportReadError(err)
 	}

@@ -16,7 +16,7 @@ func (s *Shard) respondWithOrigins(request *shardapi.OriginsRequest, reply func(
 		return fmt.Errorf("%w: expected ascending serial numbers that span at most %d", rpc.ErrRejected, shardapi.MaxOriginSpan)
 	}
 	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.OriginList, error) {
-		return view.ListOrigins(reader, request.CAIndex, serials)
+		return view.Streams.ListOrigins(reader, request.CAIndex, serials)
 	}, reply)
 	return nil
 }

@@ -75,7 +75,7 @@ func (s *Shard) checkHistory() error {
 func (s *Shard) describeLoss(check *historyCheck) (loss string) {
 	for caIndex, logged := range check.logged {
 		if logged != nil && loss == "" {
-			loss = s.describeStreamLoss(s.state.GetOpenStream(caIndex), logged)
+			loss = s.describeStreamLoss(s.state.Streams.GetOpen(caIndex), logged)
 		}
 	}
 	return loss
@@ -240,7 +240,7 @@ func (s *Shard) skipUsedEpoch(check *historyCheck) {
 	s.loop.Post(func() {
 		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
 			if check.inFlight = false; err == nil && !s.isHistoryChecked() && s.describeLoss(check) != "" {
-				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.GetOpenStream(0).Epoch)
+				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.Streams.GetOpen(0).Epoch)
 				s.replica.RepeatOverride()
 			}
 		})

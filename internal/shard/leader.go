@@ -103,7 +103,7 @@ func (l *leader) releaseWaiters() {
 	now := l.loop.Monotonic()
 	var readError error
 	l.waiters = slices.DeleteFunc(l.waiters, func(held waiter) bool {
-		if readError != nil || now < held.deadline && !l.state.IsCertified(held.position) {
+		if readError != nil || now < held.deadline && !l.state.Streams.IsCertified(held.position) {
 			return false
 		}
 		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: held.order}, held.reply)

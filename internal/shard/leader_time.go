@@ -101,7 +101,7 @@ func (l *leader) selectStamp(id shardapi.OrderID) (time.Time, error) {
 	if l.state.GetMetadata().Era == 0 || id == (shardapi.OrderID{}) {
 		return l.stampTime, nil
 	}
-	order, _, err := l.state.GetOrder(l.replica.BufferedState(), id)
+	order, _, err := l.state.Orders.Get(l.replica.BufferedState(), id)
 	if order == nil {
 		return l.stampTime, l.reportReadError(err)
 	}

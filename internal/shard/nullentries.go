@@ -64,7 +64,7 @@ func (l *leader) findNullEntries(pending state.Stream, spans []sequencerapi.Span
 			}
 			// A restored sequencer may have given the sequence number another index since.
 			position := shardapi.Position{Epoch: pending.Epoch, Sequence: result.End + uint64(offset)}
-			serial, err := l.state.FindSerial(l.replica.BufferedState(), position)
+			serial, err := l.state.Streams.FindSerial(l.replica.BufferedState(), position)
 			if err != nil && !errors.Is(err, state.ErrSpanDeleted) {
 				return nil, l.reportReadError(err)
 			}

@@ -102,10 +102,10 @@ func (o *Offline) MarkKeys(request *shardapi.MarkKeysRequest) error {
 func (o *Offline) AddRound(orders []*OfflineOrder) error {
 	certified := state.CertifiedCommand{ListsNullSequences: true}
 	for _, order := range orders {
-		if last := len(certified.Spans) - 1; last >= 0 && certified.Spans[last].GetSerial(o.state.GetOpenStream(0).Next) == order.Serial {
+		if last := len(certified.Spans) - 1; last >= 0 && certified.Spans[last].GetSerial(o.state.Streams.GetOpen(0).Next) == order.Serial {
 			certified.Spans[last].Count++
 		} else {
-			certified.Spans = append(certified.Spans, state.Span{FirstSequence: o.state.GetOpenStream(0).Next, Count: 1, FirstSerial: order.Serial})
+			certified.Spans = append(certified.Spans, state.Span{FirstSequence: o.state.Streams.GetOpen(0).Next, Count: 1, FirstSerial: order.Serial})
 		}
 		order.Creation.Order.IsPlacedByName = true
 		err := o.applyCommand(state.CommandCreateOrder, &order.Creation)
@@ -122,7 +122,7 @@ func (o *Offline) AddRound(orders []*OfflineOrder) error {
 // Commit ends a Raft entry, in which the state machine must have finalized orderCount orders.
 func (o *Offline) Commit(orderCount int) error {
 	previous := o.finalizedCount
-	o.finalizedCount = o.state.GetOpenStream(0).Next
+	o.finalizedCount = o.state.Streams.GetOpen(0).Next
 	if o.finalizedCount != previous+uint64(orderCount) {
 		return fmt.Errorf("the state machine finalized %d of %d orders", o.finalizedCount-previous, orderCount)
 	}

@@ -132,23 +132,23 @@ func queueOrderRead[Reply any](s *Shard, read func(*state.State, writebuffer.Rea
 
 // cacheOrders reads the orders with ids off the loop, and adds them to the order cache before it calls done.
 func (s *Shard) cacheOrders(ids []shardapi.OrderID, done func(error)) {
-	load := s.state.StartLoad(ids)
+	load := s.state.Orders.StartLoad(ids)
 	s.queueRead(&s.pointReads, load.Read, func(err error) {
-		s.state.FinishLoad(load)
+		s.state.Orders.FinishLoad(load)
 		done(err)
 	})
 }
 
 // prefetchSources lets a follower finalize order without a read on the loop.
 func (s *Shard) prefetchSources(order *shardapi.Order) {
-	if ids := s.state.ListUncachedSources(order); len(ids) > 0 && len(s.pointReads.reads) < maxPrefetchBacklog {
+	if ids := s.state.Orders.ListUncachedSources(order); len(ids) > 0 && len(s.pointReads.reads) < maxPrefetchBacklog {
 		s.cacheOrders(ids, func(error) {})
 	}
 }
 
 // withCachedSources calls next once the orders whose authorizations order reuses have been read, or else fail.
 func (s *Shard) withCachedSources(order *shardapi.Order, fail func(error), next func()) {
-	s.withCachedOrders(s.state.ListUncachedSources(order), fail, next)
+	s.withCachedOrders(s.state.Orders.ListUncachedSources(order), fail, next)
 }
 
 func (s *Shard) withCachedOrders(ids []shardapi.OrderID, fail func(error), next func()) {
@@ -169,8 +169,8 @@ func (s *Shard) withCachedOrders(ids []shardapi.OrderID, fail func(error), next 
 func withOrder[Request any](s *Shard, getID func(*Request) shardapi.OrderID, synchronize func(*Request, func(error))) func(*Request, func(error)) {
 	return func(request *Request, done func(error)) {
 		id := getID(request)
-		s.withCachedOrders(s.state.ListUncached(id), done, func() {
-			s.withCachedOrders(s.state.ListUncached(id), done, func() { synchronize(request, done) })
+		s.withCachedOrders(s.state.Orders.ListUncached(id), done, func() {
+			s.withCachedOrders(s.state.Orders.ListUncached(id), done, func() { synchronize(request, done) })
 		})
 	}
 }
@@ -178,7 +178,7 @@ func withOrder[Request any](s *Shard, getID func(*Request) shardapi.OrderID, syn
 // respondToOrderRead reads an older order off the loop, and leaves the order cache to the orders in
 // progress. After a landmark, downloads of such orders outnumber new orders (journal/landmark-downloads.md).
 func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
-	if len(s.state.ListUncached(request.ID)) == 0 {
+	if len(s.state.Orders.ListUncached(request.ID)) == 0 {
 		return s.respondWithOrder(request, reply)
 	}
 	leaderTime := s.getLeaderTime()
@@ -188,7 +188,7 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 				return result, err
 			}
 		}
-		current, err := view.GetOrderState(reader, request.ID)
+		current, err := view.Orders.GetState(reader, request.ID)
 		return &shardapi.OrderReply{State: current, LeaderTime: leaderTime}, err
 	}, func(result *shardapi.OrderReply, err error) {
 		if err == nil && result.State != nil && mustWait(request, result.State) {
@@ -202,32 +202,32 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 }
 
 func (s *Shard) respondToAuthorizationRead(id *shardapi.AuthorizationID, reply func(*shardapi.AuthorizationReply, error)) error {
-	if s.state.IsCached(id.Order) {
+	if s.state.Orders.IsCached(id.Order) {
 		return respondWith(s.readAuthorization)(id, reply)
 	}
 	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.AuthorizationReply, error) {
-		return view.DescribeAuthorization(reader, *id)
+		return view.Orders.DescribeAuthorization(reader, *id)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondWithOrderList(request *shardapi.ListOrdersRequest, reply func(*shardapi.ListOrdersReply, error)) error {
 	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.ListOrdersReply, error) {
-		return view.ListOrders(reader, request)
+		return view.Orders.List(reader, request)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondWithIssuance(position *shardapi.Position, reply func(*shardapi.IssuanceReply, error)) error {
 	queueSnapshotRead(s, &s.pointReads, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
-		return view.ReadIssuanceReply(reader, *position)
+		return view.Streams.ReadIssuanceReply(reader, *position)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondToIssuanceSearch(request *shardapi.SerialRequest, reply func(*shardapi.IssuanceReply, error)) error {
 	queueOrderRead(s, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
-		return view.FindIssuance(reader, request.CAIndex, request.Serial)
+		return view.Streams.FindIssuance(reader, request.CAIndex, request.Serial)
 	}, reply)
 	return nil
 }

@@ -35,7 +35,7 @@ func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
 		t.Errorf("without the cache the replies are %q, expected %q", actual, expected)
 	}
 	for _, order := range []*shardapi.Order{ready, valid, pending} {
-		if f.shard.state.IsCached(order.ID) { // Every read on the loop fills the cache.
+		if f.shard.state.Orders.IsCached(order.ID) { // Every read on the loop fills the cache.
 			t.Errorf("order %v was read on the loop", order.ID)
 		}
 	}

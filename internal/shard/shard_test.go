@@ -420,7 +420,7 @@ func TestEvictedOrdersKeepTheirState(t *testing.T) {
 	for range state.MaxCachedIdentifiers / len(names) {
 		f.createOrder(names...)
 	}
-	if f.shard.state.IsCached(order.ID) {
+	if f.shard.state.Orders.IsCached(order.ID) {
 		t.Fatal("the order is still cached")
 	}
 	f.checkStatus(order, acme.StatusReady)

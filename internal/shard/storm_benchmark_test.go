@@ -96,11 +96,11 @@ func BenchmarkStorm(b *testing.B) {
 		order.Replaces, order.AttemptKeys = "certificate", []uint64{attempts.Key}
 		built.Creation.Replaced, built.Creation.Charges = new(makeSiteOrderID(site, getAgedTime(site))), []shardapi.QuotaRequest{attempts}
 		built.Finalization.Charges = []shardapi.QuotaRequest{{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}}
-		precedent, err := o.state.FindPrecedent(o.buffer, order.Account, order.Identifiers, now)
+		precedent, err := o.state.Renewals.FindPrecedent(o.buffer, order.Account, order.Identifiers, now)
 		if predecessor := testutil.Must(state.GetIssuance(o.buffer, shardapi.Position{Sequence: uint64(site)})); precedent != shardapi.PrecedentSameAccount || predecessor.Order != *built.Creation.Replaced {
 			b.Fatalf("site %d has the precedent %d with the error %v, and the predecessor %v", site, precedent, err, predecessor.Order)
 		}
-		testutil.RequireNoError(b, o.state.FindReusable(o.buffer, order, now))
+		testutil.RequireNoError(b, o.state.Controls.FindReusable(o.buffer, order, now))
 		return built
 	})
 	testutil.RequireNoError(b, o.Close())

@@ -63,7 +63,7 @@ func (s *submitter) resetOutcomeDeadline() {
 
 // updateOutcomeDeadline follows each run. Only a ready sequencer accepts one.
 func (s *submitter) updateOutcomeDeadline(isAccepted bool) {
-	switch backlog := s.state.FindBacklog(s.caIndex); {
+	switch backlog := s.state.Streams.FindBacklog(s.caIndex); {
 	case !isAccepted || backlog.Certified == backlog.Next:
 		s.resetOutcomeDeadline()
 	case s.outcomeDeadline == 0:
@@ -80,7 +80,7 @@ func (s *submitter) resume() {
 }
 
 func (s *submitter) submitRun() {
-	backlog := s.state.FindBacklog(s.caIndex)
+	backlog := s.state.Streams.FindBacklog(s.caIndex)
 	if s.submitting || s.getSequencer().Caller == nil || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
@@ -98,7 +98,7 @@ func (s *submitter) submitRun() {
 	if s.loop.CheckClock() == nil {
 		run.Time = s.loop.Now().Unix()
 	}
-	run.IsRestored = run.Epoch != s.state.GetOpenStream(s.caIndex).Epoch
+	run.IsRestored = run.Epoch != s.state.Streams.GetOpen(s.caIndex).Epoch
 	s.submitting = true
 	startTime := s.loop.Monotonic()
 	sequencerapi.Submit.Go(s.getSequencer().Caller, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
@@ -150,7 +150,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 }
 
 func (s *submitter) awaitOutcome() {
-	backlog := s.state.FindBacklog(s.caIndex)
+	backlog := s.state.Streams.FindBacklog(s.caIndex)
 	if s.awaiting || s.getSequencer() == (Sequencer{}) || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
@@ -218,7 +218,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 // beyond the backlog, which the sequencer has only after a rollback of this shard.
 // It also returns the orders that the command makes valid.
 func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*state.CertifiedCommand, []shardapi.OrderID, error) {
-	backlog := s.state.GetStream(epoch)
+	backlog := s.state.Streams.Get(epoch)
 	command := &state.CertifiedCommand{Epoch: epoch, ListsNullSequences: true}
 	var issued []shardapi.OrderID
 	next, nullHash := backlog.Certified, mtc.HashLeaf(mtc.NullEntry())

@@ -153,7 +153,7 @@ func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
 	f.expireAfter(0)
 	f.advanceClock(shardapi.OrderRetention)
 	f.expireAfter(shardapi.OrderRetention)
-	if stored, _, err := f.shard.state.GetOrder(f.shard.replica.BufferedState(), order.ID); err != nil || stored == nil {
+	if stored, _, err := f.shard.state.Orders.Get(f.shard.replica.BufferedState(), order.ID); err != nil || stored == nil {
 		t.Fatal("the order is deleted together with its span")
 	}
 	for range 2 { // The restart empties the caches.

@@ -7,6 +7,15 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
+// accountTable applies the commands that change accounts, with their key claims, key marks and failure streaks, and the rules.
+// It caches nothing, so the reads are functions that may run off the loop.
+type accountTable struct {
+	metadata     *metadataRecord
+	trails       *AuditTrails
+	onRestricted func(shardapi.AccountID) // Observer.OnAccountRestricted
+	encoder      recordEncoder
+}
+
 func GetAccount(reader writebuffer.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
 	return getRecord[shardapi.Account](reader, makeAccountKey(id))
 }
@@ -30,46 +39,46 @@ func CheckClaim(reader writebuffer.Reader, request *shardapi.ClaimRequest) (bool
 	return err == nil && existing == nil, err
 }
 
-func (s *State) claimKey(batch *writebuffer.Buffer, now time.Time, request *shardapi.ClaimRequest) error {
+func (t *accountTable) claimKey(batch *writebuffer.Buffer, now time.Time, request *shardapi.ClaimRequest) error {
 	if !request.IsChecked {
 		if succeeds, err := CheckClaim(batch, request); !succeeds {
 			return err
 		}
 	}
 	if account := request.NewAccount; account != nil {
-		s.auditAccount(batch, now, nil, account)
-		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
+		t.trails.recordAccount(batch, now, nil, account)
+		if err := t.encoder.put(batch, makeAccountKey(account.ID), account); err != nil {
 			return err
 		}
 	}
-	s.metadata.ClaimCount++
-	if err := s.putMetadata(batch); err != nil {
+	t.metadata.ClaimCount++
+	if err := t.metadata.put(batch); err != nil {
 		return err
 	}
-	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
+	return t.encoder.put(batch, makeClaimKey(request.Thumbprint), &request.Claim)
 }
 
-func (s *State) updateAccount(batch *writebuffer.Buffer, now time.Time, account *shardapi.Account) error {
+func (t *accountTable) updateAccount(batch *writebuffer.Buffer, now time.Time, account *shardapi.Account) error {
 	current, err := GetAccount(batch, account.ID)
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
 	isRestricted := account.Deactivated != current.Deactivated || account.Suspended != current.Suspended || account.Thumbprint != current.Thumbprint
-	if isRestricted && s.observer.OnAccountRestricted != nil {
-		s.observer.OnAccountRestricted(account.ID)
+	if isRestricted && t.onRestricted != nil {
+		t.onRestricted(account.ID)
 	}
 	account.Version++
 	account.FailureHashes = current.FailureHashes
-	s.auditAccount(batch, now, current, account)
-	return s.putRecord(batch, makeAccountKey(account.ID), account)
+	t.trails.recordAccount(batch, now, current, account)
+	return t.encoder.put(batch, makeAccountKey(account.ID), account)
 }
 
 // suspendAccount raises the version, so that an update from before the change fails.
-func (s *State) suspendAccount(batch *writebuffer.Buffer, now time.Time, request *shardapi.SuspensionRequest) error {
+func (t *accountTable) suspendAccount(batch *writebuffer.Buffer, now time.Time, request *shardapi.SuspensionRequest) error {
 	account, err := GetAccount(batch, request.ID)
 	if account == nil || account.Suspended == request.Suspended {
 		return err
 	}
 	account.Suspended = request.Suspended
-	return s.updateAccount(batch, now, account)
+	return t.updateAccount(batch, now, account)
 }

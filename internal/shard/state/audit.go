@@ -18,41 +18,47 @@ import (
 // The trail does not repeat the evidence that an issuance record has. The evidence of a successful validation is in
 // tableEvidence until the finalization of its order copies it to such a record. Most of these keys never reach the disk.
 
-func (s *State) loadTrails(reader writebuffer.Reader) (err error) {
+// AuditTrails is the shard's audit trails.
+type AuditTrails struct {
+	metadata *metadataRecord
+	trails   [audit.TrailCount]audit.Trail
+	record   audit.Record // reused by newOrderRecord and recordOutcomes
+}
+
+func (a *AuditTrails) load(reader writebuffer.Reader) (err error) {
 	for id := range audit.TrailCount {
-		err = errors.Join(err, s.trails[id].Load(reader, id))
+		err = errors.Join(err, a.trails[id].Load(reader, id))
 	}
 	return err
 }
 
-// FinishEntry writes the audit records of the commands since the last call.
-func (s *State) FinishEntry(batch *writebuffer.Buffer) {
-	for id := range s.trails {
-		s.trails[id].FinishPage(batch)
+func (a *AuditTrails) finishPages(batch *writebuffer.Buffer) {
+	for id := range a.trails {
+		a.trails[id].FinishPage(batch)
 	}
 }
 
-func (s *State) isAudited(clientAddress []byte) bool {
-	return len(clientAddress) > 0 || s.metadata.Layout != nil
+func (a *AuditTrails) isAudited(clientAddress []byte) bool {
+	return len(clientAddress) > 0 || a.metadata.Layout != nil
 }
 
-func (s *State) appendDerivedRecord(batch *writebuffer.Buffer, record *audit.Record) {
-	if s.isAudited(record.Address) {
-		s.trails[audit.TrailCertificates].Append(batch, record)
+func (a *AuditTrails) appendDerivedRecord(batch *writebuffer.Buffer, record *audit.Record) {
+	if a.isAudited(record.Address) {
+		a.trails[audit.TrailCertificates].Append(batch, record)
 	}
 }
 
-func (s *State) appendAuditRecords(batch *writebuffer.Buffer, now time.Time, request *audit.AppendRequest) error {
+func (a *AuditTrails) appendRecords(batch *writebuffer.Buffer, now time.Time, request *audit.AppendRequest) error {
 	return audit.VisitRecords(request.Records, func(record *audit.Record, _ []byte) {
 		if record.Time > now.Add(MaxTimestampLead).Unix() { // A wrong clock would keep all later segments from expiring.
 			record.Time = now.Unix()
 		}
-		s.trails[record.Kind.Trail()].Append(batch, record)
+		a.trails[record.Kind.Trail()].Append(batch, record)
 	})
 }
 
-// auditAccount records a subscriber's change of previous, which is nil for a new account, and clears account.ClientAddress.
-func (s *State) auditAccount(batch *writebuffer.Buffer, now time.Time, previous, account *shardapi.Account) {
+// recordAccount records a subscriber's change of previous, which is nil for a new account, and clears account.ClientAddress.
+func (a *AuditTrails) recordAccount(batch *writebuffer.Buffer, now time.Time, previous, account *shardapi.Account) {
 	if len(account.ClientAddress) == 0 { // The frontend has only counted it, or it is a command of an earlier format.
 		return
 	}
@@ -66,26 +72,26 @@ func (s *State) auditAccount(batch *writebuffer.Buffer, now time.Time, previous,
 	case account.Thumbprint != previous.Thumbprint:
 		record.Kind = audit.KindAccountKeyChanged
 	}
-	s.appendDerivedRecord(batch, &record)
+	a.appendDerivedRecord(batch, &record)
 	account.ClientAddress = nil
 }
 
 // newOrderRecord returns a record that is valid until the next call. In a later era, the time of a command for an earlier order
 // is in the future (see GetOrderTime), so the record has the shard's time at most.
-func (s *State) newOrderRecord(kind audit.Kind, now time.Time, order *shardapi.Order, address []byte) *audit.Record {
-	if order.Era < s.metadata.Era {
-		now = s.GetTime()
+func (a *AuditTrails) newOrderRecord(kind audit.Kind, now time.Time, order *shardapi.Order, address []byte) *audit.Record {
+	if order.Era < a.metadata.Era {
+		now = a.metadata.getTime()
 	}
-	s.auditRecord = audit.Record{
+	a.record = audit.Record{
 		Kind: kind, Time: now.Unix(), Address: address, Account: order.Account[:], Order: order.ID[:],
-		Names: audit.AppendNames(s.auditRecord.Names[:0], order.Identifiers...),
+		Names: audit.AppendNames(a.record.Names[:0], order.Identifiers...),
 	}
-	return &s.auditRecord
+	return &a.record
 }
 
-func (s *State) auditOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.CreateOrderRequest) {
+func (a *AuditTrails) recordOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.CreateOrderRequest) {
 	order := &request.Order
-	record := s.newOrderRecord(audit.KindOrderCreated, now, order, request.ClientAddress)
+	record := a.newOrderRecord(audit.KindOrderCreated, now, order, request.ClientAddress)
 	if order.Profile != "" || order.Replaces != "" || order.Reused != nil {
 		detail := &audit.OrderDetail{Profile: order.Profile, Replaces: order.Replaces}
 		for i := range order.Reused {
@@ -96,14 +102,14 @@ func (s *State) auditOrder(batch *writebuffer.Buffer, now time.Time, request *sh
 		}
 		record.OrderDetail = detail
 	}
-	s.appendDerivedRecord(batch, record)
+	a.appendDerivedRecord(batch, record)
 }
 
-func (s *State) auditValidation(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, request *shardapi.ValidationRequest) {
-	if !s.isAudited(request.ClientAddress) {
+func (a *AuditTrails) recordValidation(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, request *shardapi.ValidationRequest) {
+	if !a.isAudited(request.ClientAddress) {
 		return
 	}
-	record := s.newOrderRecord(audit.KindAuthorizationDeactivated, now, order, request.ClientAddress)
+	record := a.newOrderRecord(audit.KindAuthorizationDeactivated, now, order, request.ClientAddress)
 	record.Names, record.Methods = append(record.Names[:0], record.Names[request.ID.Index]), audit.NewMethodSet(request.Validation.Type)
 	switch request.Validation.Stage {
 	case shardapi.ValidationSucceeded:
@@ -115,28 +121,28 @@ func (s *State) auditValidation(batch *writebuffer.Buffer, now time.Time, order 
 	default:
 		return
 	}
-	s.appendDerivedRecord(batch, record)
+	a.appendDerivedRecord(batch, record)
 }
 
 // deleteCopiedEvidence follows the creation of the issuance record of order.
-func (s *State) deleteCopiedEvidence(batch *writebuffer.Buffer, order *shardapi.Order) {
+func (a *AuditTrails) deleteCopiedEvidence(batch *writebuffer.Buffer, order *shardapi.Order) {
 	for index := range order.Identifiers {
-		if id := order.AuthorizationID(index); id.Order == order.ID && s.metadata.Layout != nil {
+		if id := order.AuthorizationID(index); id.Order == order.ID && a.metadata.Layout != nil {
 			batch.Delete(makeEvidenceKey(id))
 		}
 	}
 }
 
-func (s *State) auditRejection(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, request *shardapi.FinalizeRequest) {
-	record := s.newOrderRecord(audit.KindIssuanceRejected, now, order, request.Issuance.ClientAddress)
+func (a *AuditTrails) recordRejection(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, request *shardapi.FinalizeRequest) {
+	record := a.newOrderRecord(audit.KindIssuanceRejected, now, order, request.Issuance.ClientAddress)
 	record.Evidence, record.Problem = request.Issuance.CAAEvidence, request.Problem
-	s.appendDerivedRecord(batch, record)
+	a.appendDerivedRecord(batch, record)
 }
 
-// auditOutcomes records what became of the entries of command. The names come from the entry, because after a stall each
+// recordOutcomes records what became of the entries of command. The names come from the entry, because after a stall each
 // order would be a read from the disk.
-func (s *State) auditOutcomes(batch *writebuffer.Buffer, now time.Time, command *CertifiedCommand) error {
-	if s.metadata.Layout == nil {
+func (a *AuditTrails) recordOutcomes(batch *writebuffer.Buffer, now time.Time, command *CertifiedCommand) error {
+	if a.metadata.Layout == nil {
 		return nil
 	}
 	spans, rejected := command.Spans, command.Rejected
@@ -147,7 +153,7 @@ func (s *State) auditOutcomes(batch *writebuffer.Buffer, now time.Time, command 
 			spans = spans[1:]
 		}
 		serials[0] = spans[0].GetSerial(location.Index)
-		record := &s.auditRecord
+		record := &a.record
 		*record = audit.Record{
 			Kind: audit.KindCertificateIssued, Time: now.Unix(), Address: issuance.ClientAddress, Account: issuance.Account[:],
 			Order: issuance.Order[:], Serials: serials[:], CANumber: audit.EncodeCAIndex(shardapi.GetCAIndex(command.Epoch)), Location: &location,
@@ -164,24 +170,24 @@ func (s *State) auditOutcomes(batch *writebuffer.Buffer, now time.Time, command 
 		if spans[0].FirstSerial == 0 {
 			record.Serials = nil
 		}
-		s.appendDerivedRecord(batch, record)
+		a.appendDerivedRecord(batch, record)
 		location.Index++
 		return true
 	})
 }
 
-// expireTrail closes a segment daily, because on a quiet shard none would ever be full, and so none would expire.
-func (s *State) expireTrail(batch *writebuffer.Buffer, isNewDay bool, cutoff int64) error {
-	trail := &s.trails[audit.TrailCertificates]
+// expire closes a segment daily, because on a quiet shard none would ever be full, and so none would expire.
+func (a *AuditTrails) expire(batch *writebuffer.Buffer, isNewDay bool, cutoff int64) error {
+	trail := &a.trails[audit.TrailCertificates]
 	if isNewDay {
 		trail.CloseSegment(batch)
 	}
 	return trail.Expire(batch, cutoff)
 }
 
-// StartAuditSearch returns a function that computes the page of request from a snapshot, off the loop.
-func (s *State) StartAuditSearch(request *audit.FindRequest) func(writebuffer.Reader) (*audit.Page, error) {
-	search := s.trails[request.Trail].StartSearch(request)
+// StartSearch returns a function that computes the page of request from a snapshot, off the loop.
+func (a *AuditTrails) StartSearch(request *audit.FindRequest) func(writebuffer.Reader) (*audit.Page, error) {
+	search := a.trails[request.Trail].StartSearch(request)
 	return func(snapshot writebuffer.Reader) (*audit.Page, error) {
 		return search.ReadPage(snapshot, func(record *audit.Record) error { return loadEvidence(snapshot, record) })
 	}

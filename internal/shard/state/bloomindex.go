@@ -120,23 +120,26 @@ func (x *bloomIndex) findRecord(reader writebuffer.Reader, hash hashindex.Hash) 
 }
 
 // putBloomRecord makes record the latest one for hash. now is in Unix seconds.
-func (s *State) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashindex.Hash, record msgp.Marshaler) error {
-	last := s.indexes.Load().earlier.getLast()
-	s.indexes.Load().earlier.setBitCount += last.addHash(hash)
-	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.indexes.Load().earlier.setBitCount < fullFilterBitCount {
+func (x *indexSet) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashindex.Hash, record msgp.Marshaler) error {
+	index := x.current.Load().earlier
+	last := index.getLast()
+	index.setBitCount += last.addHash(hash)
+	if err := x.encoder.put(batch, makeIndexKey(last.number, hash), record); err != nil || index.setBitCount < fullFilterBitCount {
 		return err
 	}
-	return s.closeGeneration(batch, now)
+	return x.closeGeneration(batch, now)
 }
 
-// closeGeneration stores the filter of the last generation and starts another, in one batch.
-func (s *State) closeGeneration(batch *writebuffer.Buffer, now int64) error {
-	closed := s.indexes.Load().earlier.getLast()
-	closed.closeTime = max(now, s.metadata.ExpiryClock)
-	s.metadata.IndexGeneration, s.indexes.Load().earlier.setBitCount = closed.number+1, 0
-	s.indexes.Load().earlier.generations.Store(new(append(slices.Clip(*s.indexes.Load().earlier.generations.Load()), newGeneration(closed.number+1))))
+// closeGeneration stores the filter of the last generation of the bloomIndex and starts another, in one batch.
+func (x *indexSet) closeGeneration(batch *writebuffer.Buffer, now int64) error {
+	index := x.current.Load().earlier
+	closed := index.getLast()
+	closed.closeTime = max(now, x.metadata.ExpiryClock)
+	x.metadata.IndexGeneration = closed.number + 1
+	index.setBitCount = 0
+	index.generations.Store(new(append(slices.Clip(*index.generations.Load()), newGeneration(closed.number+1))))
 	batch.Set(makeNumberKey(tableFilters, closed.number), closed.encode())
-	return s.putMetadata(batch)
+	return x.metadata.put(batch)
 }
 
 // deleteGenerations deletes the generations that were closed before cutoff, in Unix seconds.

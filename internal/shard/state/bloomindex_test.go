@@ -17,7 +17,7 @@ import (
 )
 
 func loadTestState(t *testing.T, db *writebuffer.Buffer) *State {
-	s := new(State)
+	s := New(0, Observer{})
 	testutil.RequireNoError(t, s.Load(db))
 	return s
 }
@@ -30,7 +30,7 @@ func hashNumber(number int) hashindex.Hash {
 // checkIndexTime takes 0 as the time of a missing record.
 func checkIndexTime(t *testing.T, s *State, db *writebuffer.Buffer, number int, expected int64) {
 	t.Helper()
-	record, err := s.indexes.Load().earlier.findRecord(db, hashNumber(number))
+	record, err := s.indexes.current.Load().earlier.findRecord(db, hashNumber(number))
 	if err != nil || (record == nil) != (expected == 0) || record != nil && record.Time != expected {
 		t.Fatalf("record %d is %+v with error %v, expected time %d", number, record, err, expected)
 	}
@@ -41,11 +41,11 @@ func TestBloomIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T
 	db := buffertest.Open(t, vfs.NewMem())
 	s, batch := loadTestState(t, db), db
 	for number := range recordCount + replacedCount {
-		testutil.RequireNoError(t, s.putBloomRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
+		testutil.RequireNoError(t, s.indexes.putBloomRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
 	}
 	restarted := loadTestState(t, db)
-	if count := len(*restarted.indexes.Load().earlier.generations.Load()); count != 2 || restarted.indexes.Load().earlier.setBitCount != s.indexes.Load().earlier.setBitCount {
-		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.indexes.Load().earlier.setBitCount, s.indexes.Load().earlier.setBitCount)
+	if count := len(*restarted.indexes.current.Load().earlier.generations.Load()); count != 2 || restarted.indexes.current.Load().earlier.setBitCount != s.indexes.current.Load().earlier.setBitCount {
+		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.indexes.current.Load().earlier.setBitCount, s.indexes.current.Load().earlier.setBitCount)
 	}
 	for _, replica := range []*State{s, restarted} {
 		for number := range replacedCount {
@@ -73,7 +73,7 @@ func TestBloomIndexOfQuietShardExpires(t *testing.T) {
 		}
 	}
 	apply(func(batch *writebuffer.Buffer) error {
-		return s.putBloomRecord(batch, now.Unix(), hashNumber(0), &indexRecord{Time: 1})
+		return s.indexes.putBloomRecord(batch, now.Unix(), hashNumber(0), &indexRecord{Time: 1})
 	})
 	expireFor(shardapi.OrderRetention)
 	checkIndexTime(t, loadTestState(t, db), db, 0, 1)

@@ -10,7 +10,7 @@ import (
 
 // forbidReuse marks the authorizations of order whose CAA records, according to problem, forbid only the
 // method of their validation. They stay valid for the orders that have them.
-func (s *State) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, problem *acme.Problem) error {
+func (c *ControlIndex) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, problem *acme.Problem) error {
 	for index, identifier := range order.Identifiers {
 		if problem == nil || !slices.ContainsFunc(problem.Subproblems, func(cause *acme.Problem) bool {
 			return cause != nil && cause.AllowsOtherMethod && cause.Identifier != nil && *cause.Identifier == identifier
@@ -18,10 +18,10 @@ func (s *State) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, pr
 			continue
 		}
 		id := order.AuthorizationID(index)
-		source, err := s.getAuthorization(batch, id)
+		source, err := c.orders.getAuthorization(batch, id)
 		if source != nil {
 			source.validations[id.Index].IsForbidden = true
-			err = s.putRecord(batch, makeValidationKey(id), &source.validations[id.Index])
+			err = c.encoder.put(batch, makeValidationKey(id), &source.validations[id.Index])
 		}
 		if err != nil {
 			return err
@@ -31,10 +31,10 @@ func (s *State) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, pr
 }
 
 // confirmReusable is confirmControl, but also rejects an authorization that forbidReuse has marked.
-func (s *State) confirmReusable(reader writebuffer.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
-	source, err := s.getAuthorization(reader, id)
+func (c *ControlIndex) confirmReusable(reader writebuffer.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
+	source, err := c.orders.getAuthorization(reader, id)
 	if source == nil || source.validations[id.Index].IsForbidden {
 		return false, err
 	}
-	return s.confirmControl(reader, id, order.Account, identifier, order.OverrideID)
+	return c.confirmControl(reader, id, order.Account, identifier, order.OverrideID)
 }

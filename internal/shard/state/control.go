@@ -31,15 +31,24 @@ func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.
 	return hashindex.Hash(hash[:])
 }
 
+// ControlIndex finds the authorizations by which an account has shown control of an identifier. The index has the one that
+// expires last, and validationRecord.Previous links it to the others.
+type ControlIndex struct {
+	metadata *metadataRecord
+	orders   *OrderTable
+	indexes  *indexSet
+	encoder  recordEncoder
+}
+
 // linkControl adds the authorization id of stored, which has just succeeded, to the list that starts at first, and reports whether it
 // is the new start. One with a shortened lifetime goes behind those that outlast it, unless they are of another era or override.
 // The caller stores the record of id.
-func (s *State) linkControl(batch *writebuffer.Buffer, stored *storedOrder, id shardapi.AuthorizationID, first *shardapi.AuthorizationID) (isFirst bool, err error) {
+func (c *ControlIndex) linkControl(batch *writebuffer.Buffer, stored *storedOrder, id shardapi.AuthorizationID, first *shardapi.AuthorizationID) (isFirst bool, err error) {
 	record := &stored.validations[id.Index]
 	var longerID *shardapi.AuthorizationID
 	var longer *validationRecord
 	for record.Previous = first; record.Previous != nil && record.Validation.Shortening > 0; record.Previous = longer.Previous {
-		source, err := s.getAuthorization(batch, *record.Previous)
+		source, err := c.orders.getAuthorization(batch, *record.Previous)
 		if err != nil {
 			return false, err
 		}
@@ -53,15 +62,15 @@ func (s *State) linkControl(batch *writebuffer.Buffer, stored *storedOrder, id s
 		return true, nil
 	}
 	longer.Previous = &id
-	return false, s.putRecord(batch, makeValidationKey(*longerID), longer)
+	return false, c.encoder.put(batch, makeValidationKey(*longerID), longer)
 }
 
 // indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.
 // No later authorization links to those that it skips, so each is skipped once.
-func (s *State) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash hashindex.Hash, deactivated *validationRecord) error {
+func (c *ControlIndex) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash hashindex.Hash, deactivated *validationRecord) error {
 	next := indexRecord{Time: deactivated.Validation.GetLifetimeStart()}
 	for id := deactivated.Previous; id != nil && next.ID == nil; {
-		source, err := s.getAuthorization(batch, *id)
+		source, err := c.orders.getAuthorization(batch, *id)
 		if err != nil {
 			return err
 		}
@@ -74,29 +83,24 @@ func (s *State) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash has
 		}
 		id = record.Previous
 	}
-	return s.putIndexRecord(batch, now, s.indexes.Load().controls, hash, &next)
+	return c.indexes.putRecord(batch, now, c.indexes.current.Load().controls, hash, &next)
 }
 
 // confirmControl reports whether id is an authorization of account for identifier that succeeded in
 // the current era, after the override overrideID, and was not deactivated.
-func (s *State) confirmControl(reader writebuffer.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
-	source, err := s.getAuthorization(reader, id)
-	return source != nil && source.order.Era >= s.metadata.Era && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
+func (c *ControlIndex) confirmControl(reader writebuffer.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
+	source, err := c.orders.getAuthorization(reader, id)
+	return source != nil && source.order.Era >= c.metadata.Era && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
 		!predatesOverride(&source.order, overrideID) && source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
-}
-
-// IsEstablished reports whether the shard's first order is older than any record of a renewal.
-func (s *State) IsEstablished() bool {
-	return s.metadata.ExpiryClock-s.metadata.FirstOrderTime > int64(MaxRecordAge.Seconds())
 }
 
 // FindReusable sets order.Reused to candidates for ConfirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
 // follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.
-func (s *State) FindReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
+func (c *ControlIndex) FindReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
 	order.Reused = nil
 	for i, identifier := range order.Identifiers {
-		record, err := s.findControl(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
+		record, err := c.indexes.findControl(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
 		if err != nil {
 			return err
 		}
@@ -111,13 +115,13 @@ func (s *State) FindReusable(reader writebuffer.Reader, order *shardapi.Order, n
 }
 
 // ConfirmReused removes the candidates from order.Reused that confirmReusable rejects.
-func (s *State) ConfirmReused(reader writebuffer.Reader, order *shardapi.Order) error {
+func (c *ControlIndex) ConfirmReused(reader writebuffer.Reader, order *shardapi.Order) error {
 	anyConfirmed := false
 	for i, id := range order.Reused {
 		if id == (shardapi.AuthorizationID{}) {
 			continue
 		}
-		confirmed, err := s.confirmReusable(reader, id, order, order.Identifiers[i])
+		confirmed, err := c.confirmReusable(reader, id, order, order.Identifiers[i])
 		if err != nil {
 			return err
 		}
@@ -132,16 +136,16 @@ func (s *State) ConfirmReused(reader writebuffer.Reader, order *shardapi.Order) 
 }
 
 func (s *State) ReadControl(reader writebuffer.Reader, request *shardapi.ControlRequest, overrideID uint64) (*shardapi.ControlReply, error) {
-	now := s.GetTime()
+	now := s.metadata.getTime()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
-		record, err := s.findControl(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
+		record, err := s.indexes.findControl(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
 		if err == nil {
-			record, err = s.skipOverriddenValidations(reader, record, overrideID, now)
+			record, err = s.Controls.skipOverriddenValidations(reader, record, overrideID, now)
 		}
 		confirmed := false
 		if record != nil && record.ID != nil {
-			confirmed, err = s.confirmControl(reader, *record.ID, request.Account, identifier, overrideID)
+			confirmed, err = s.Controls.confirmControl(reader, *record.ID, request.Account, identifier, overrideID)
 		}
 		if err != nil {
 			return nil, err
@@ -151,6 +155,31 @@ func (s *State) ReadControl(reader writebuffer.Reader, request *shardapi.Control
 		}
 	}
 	var err error
-	reply.Precedent, err = s.FindPrecedent(reader, request.Account, request.Identifiers, now)
+	reply.Precedent, err = s.Renewals.FindPrecedent(reader, request.Account, request.Identifiers, now)
 	return reply, err
+}
+
+// putValidation stores the validation of stored that request has changed, and updates the index.
+func (c *ControlIndex) putValidation(batch *writebuffer.Buffer, now time.Time, stored *storedOrder, request *shardapi.ValidationRequest) error {
+	record, next := &stored.validations[request.ID.Index], &request.Validation
+	hash := hashIdentifiers(kindControl, stored.order.Account, stored.order.Identifiers[request.ID.Index])
+	latest, err := c.indexes.findControl(batch, hash, now)
+	if err != nil {
+		return err
+	}
+	isFirst := next.Stage == shardapi.ValidationSucceeded
+	if isFirst && latest != nil {
+		if isFirst, err = c.linkControl(batch, stored, request.ID, latest.ID); err != nil {
+			return err
+		}
+	}
+	switch err := c.encoder.put(batch, makeValidationKey(request.ID), record); {
+	case err != nil:
+		return err
+	case isFirst:
+		return c.indexes.putRecord(batch, now, c.indexes.current.Load().controls, hash, &indexRecord{Time: next.GetLifetimeStart(), ID: &request.ID})
+	case next.Stage == shardapi.ValidationDeactivated && latest != nil && latest.ID != nil && *latest.ID == request.ID:
+		return c.indexPrevious(batch, now, hash, record)
+	}
+	return nil
 }

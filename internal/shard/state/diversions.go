@@ -11,15 +11,15 @@ import (
 // maxDiversionCount bounds the different sets of shards that were down.
 const maxDiversionCount = 32
 
-func (s *State) recordDiversion(batch *writebuffer.Buffer, now time.Time, workingShards []uint16) error {
+func (m *metadataRecord) recordDiversion(batch *writebuffer.Buffer, now time.Time, workingShards []uint16) error {
 	if len(workingShards) == 0 {
 		return nil
 	}
-	others := slices.DeleteFunc(s.metadata.Diversions, func(known Diversion) bool {
-		return slices.Equal(known.WorkingShards, workingShards) || known.hasExpired(time.Unix(s.metadata.ExpiryClock, 0))
+	others := slices.DeleteFunc(m.Diversions, func(known Diversion) bool {
+		return slices.Equal(known.WorkingShards, workingShards) || known.hasExpired(time.Unix(m.ExpiryClock, 0))
 	})
-	s.metadata.Diversions = append(others[max(len(others)+1-maxDiversionCount, 0):], Diversion{workingShards, now.Unix()})
-	return s.putMetadata(batch)
+	m.Diversions = append(others[max(len(others)+1-maxDiversionCount, 0):], Diversion{workingShards, now.Unix()})
+	return m.put(batch)
 }
 
 func (d Diversion) hasExpired(now time.Time) bool {
@@ -28,7 +28,7 @@ func (d Diversion) hasExpired(now time.Time) bool {
 
 func (s *State) ListDiversions() (lists [][]uint16) {
 	for _, known := range s.metadata.Diversions {
-		if !known.hasExpired(s.GetTime()) {
+		if !known.hasExpired(s.metadata.getTime()) {
 			lists = append(lists, known.WorkingShards)
 		}
 	}

@@ -18,11 +18,6 @@ const (
 // putAges stores s.ages, whose positions are the Unix times that records carry.
 func (s *State) putAges(batch *writebuffer.Buffer) { batch.Set([]byte{tableAges}, s.ages.Marshal()) }
 
-// getOpenTime returns the earliest Unix time that a new record can carry in the current era.
-func (s *State) getOpenTime() uint64 {
-	return uint64(max(s.GetTime().Add(-MaxTimeHold-MaxTimestampAge).Unix(), 0))
-}
-
 // expireRecords deletes the records that have passed their retention period on both clocks.
 func (s *State) expireRecords(batch *writebuffer.Buffer, now time.Time, command *ExpireCommand) error {
 	if s.metadata.ExpiryClock == 0 || command.RunningTime == 0 && now.Unix() <= s.metadata.ExpiryClock {
@@ -37,50 +32,32 @@ func (s *State) expireRecords(batch *writebuffer.Buffer, now time.Time, command 
 			return min(now.Add(-period).Unix(), int64(s.ages.FindAgedEnd(period)))
 		}
 		s.ages.Advance(command.RunningTime)
-		s.ages.Record(s.getOpenTime())
+		s.ages.Record(s.metadata.getOpenTime())
 		s.putAges(batch)
 	}
 	s.metadata.ExpiryClock = max(s.metadata.ExpiryClock, min(now.Unix(), s.metadata.ExpiryClock+int64(step.Seconds())))
 	cutoff := time.Unix(findCutoff(shardapi.OrderRetention), 0)
-	firstOrder := shardapi.FirstOrderID(s.shard, cutoff)
+	firstOrder := shardapi.FirstOrderID(s.Orders.shard, cutoff)
 	batch.DeleteRange([]byte{tableOrders}, makeOrderKey(firstOrder, partOrder))
 	batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(firstOrder))
-	s.orders.evictBelow(firstOrder)
-	s.expireIndexes(batch, now, findCutoff)
-	s.indexes.Load().earlier.deleteGenerations(batch, cutoff.Unix())
-	s.partitions.deleteBefore(batch, toDay(cutoff))
+	s.Orders.cache.evictBelow(firstOrder)
+	s.indexes.expire(batch, now, findCutoff)
+	earlierIndex := s.indexes.current.Load().earlier
+	earlierIndex.deleteGenerations(batch, cutoff.Unix())
+	s.Orders.partitions.deleteBefore(batch, toDay(cutoff))
 	s.counters.DeleteExpired(batch)
 	deleteTable(batch, tableKeyHashes)
-	err := s.putMetadata(batch)
+	err := s.metadata.put(batch)
 	// On a quiet shard, a generation would otherwise never be full, and so never expire.
 	isNewDay := toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay
-	if s.indexes.Load().earlier.setBitCount > 0 && isNewDay {
-		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
+	if earlierIndex.setBitCount > 0 && isNewDay {
+		err = errors.Join(err, s.indexes.closeGeneration(batch, now.Unix()))
 	}
 	// A span lasts as long as the orders that it certifies.
-	s.lastSpan = epochSpan{}
 	issuanceCutoff := min(cutoff.Unix(), findCutoff(time.Duration(command.IssuanceRetentionSeconds)*time.Second))
-	oldestOrder := shardapi.FirstOrderID(s.shard, time.Unix(issuanceCutoff, 0).Add(-shardapi.OrderLifetime))
+	oldestOrder := shardapi.FirstOrderID(s.Orders.shard, time.Unix(issuanceCutoff, 0).Add(-shardapi.OrderLifetime))
 	batch.DeleteRange([]byte{tableReplacements}, makeReplacementKey(oldestOrder))
-	for _, expired := range s.metadata.Streams {
-		err = errors.Join(err, expireIssuances(batch, expired.Epoch, issuanceCutoff))
-	}
+	err = errors.Join(err, s.Streams.expire(batch, issuanceCutoff))
 	batch.DeleteRange([]byte{tableEvidence}, makeEvidenceKey(shardapi.AuthorizationID{Order: oldestOrder}))
-	return errors.Join(err, s.expireTrail(batch, isNewDay, issuanceCutoff))
-}
-
-// expireIssuances deletes the issuance records of epoch that were certified before cutoff.
-func expireIssuances(batch *writebuffer.Buffer, epoch uint16, cutoff int64) error {
-	var end uint64
-	err := scanSpans(batch, epoch, 0, func(oldest Span) bool {
-		if oldest.Time < cutoff {
-			end = oldest.FirstSequence + oldest.Count
-		}
-		return oldest.Time < cutoff
-	})
-	if err == nil {
-		batch.DeleteRange(makePositionKey(tableIssuances, epoch, 0), makePositionKey(tableIssuances, epoch, end))
-		batch.DeleteRange(makePositionKey(tableSpans, epoch, 0), makePositionKey(tableSpans, epoch, end))
-	}
-	return err
+	return errors.Join(err, s.Trails.expire(batch, isNewDay, issuanceCutoff))
 }

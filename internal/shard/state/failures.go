@@ -53,14 +53,14 @@ func ListStreaks(reader writebuffer.Reader, selection *shardapi.StreakSelection)
 	return list, err
 }
 
-func (s *State) recordFailure(batch *writebuffer.Buffer, now time.Time, request *shardapi.FailureRequest) error {
+func (t *accountTable) recordFailure(batch *writebuffer.Buffer, now time.Time, request *shardapi.FailureRequest) error {
 	hash := shardapi.HashFailure(request.Account, request.Name)
 	streak, err := getStreak(batch, request.Account, hash)
 	if err != nil {
 		return err
 	}
 	if streak == nil {
-		if isAdded, err := s.addFailureHash(batch, now, request.Account, hash); !isAdded {
+		if isAdded, err := t.addFailureHash(batch, now, request.Account, hash); !isAdded {
 			return err
 		}
 	}
@@ -72,12 +72,12 @@ func (s *State) recordFailure(batch *writebuffer.Buffer, now time.Time, request 
 	}
 	streak.DayCount++
 	streak.LastTime = now.Unix()
-	return s.putRecord(batch, makeStreakKey(request.Account, hash), streak)
+	return t.encoder.put(batch, makeStreakKey(request.Account, hash), streak)
 }
 
 // addFailureHash reports whether the account exists and has room for hash. It keeps the account's version, which protects only
 // the fields that UpdateAccount sets.
-func (s *State) addFailureHash(batch *writebuffer.Buffer, now time.Time, id shardapi.AccountID, hash shardapi.FailureHash) (bool, error) {
+func (t *accountTable) addFailureHash(batch *writebuffer.Buffer, now time.Time, id shardapi.AccountID, hash shardapi.FailureHash) (bool, error) {
 	account, err := GetAccount(batch, id)
 	if account == nil {
 		return false, err
@@ -100,15 +100,15 @@ func (s *State) addFailureHash(batch *writebuffer.Buffer, now time.Time, id shar
 	}
 	index, _ = account.FindFailureHash(hash)
 	account.FailureHashes = slices.Insert(account.FailureHashes, index*failureHashSize, hash[:]...)
-	return true, s.putRecord(batch, makeAccountKey(id), account)
+	return true, t.encoder.put(batch, makeAccountKey(id), account)
 }
 
-func (s *State) deleteStreaks(batch *writebuffer.Buffer, _ time.Time, selection *shardapi.StreakSelection) error {
+func (t *accountTable) deleteStreaks(batch *writebuffer.Buffer, _ time.Time, selection *shardapi.StreakSelection) error {
 	account, hashes, err := selectHashes(batch, selection)
 	if account == nil || !removeStreaks(batch, account, hashes) {
 		return err
 	}
-	return s.putRecord(batch, makeAccountKey(account.ID), account)
+	return t.encoder.put(batch, makeAccountKey(account.ID), account)
 }
 
 // removeStreaks reports whether it has changed account, which the caller must then store. Ascending hashes move the fewest bytes.

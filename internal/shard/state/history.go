@@ -7,14 +7,14 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-func (s *State) recordHistoryProgress(batch *writebuffer.Buffer, progress *HistoryProgress) error {
-	if progress.HasFinalCopy && !s.metadata.HasFinalCopy {
+func (m *metadataRecord) recordHistoryProgress(batch *writebuffer.Buffer, progress *HistoryProgress) error {
+	if progress.HasFinalCopy && !m.HasFinalCopy {
 		deleteCopyTables(batch)
 	}
-	s.metadata.CheckedHistoryID, s.metadata.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
-	s.metadata.CopyPosition, s.metadata.CheckedEnd = progress.Position, progress.CheckedEnd
-	s.metadata.LostLogNumber, s.metadata.FurtherLostLogNumbers = progress.LostLogNumber, progress.FurtherLostLogNumbers
-	return s.putMetadata(batch)
+	m.CheckedHistoryID, m.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
+	m.CopyPosition, m.CheckedEnd = progress.Position, progress.CheckedEnd
+	m.LostLogNumber, m.FurtherLostLogNumbers = progress.LostLogNumber, progress.FurtherLostLogNumbers
+	return m.put(batch)
 }
 
 // ListLostLogNumbers returns a copy of Metadata.LostLogNumber and Metadata.FurtherLostLogNumbers, for at least caCount CAs.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -32,17 +33,24 @@ type indexes struct {
 	layout *Layout
 }
 
-func (s *State) loadIndexes(reader writebuffer.Reader) error {
-	loaded := &indexes{earlier: new(bloomIndex), layout: s.metadata.Layout}
+// indexSet maps hashes to records, in the hash indexes or, before Metadata.Layout, in the bloomIndex.
+type indexSet struct {
+	metadata *metadataRecord
+	current  atomic.Pointer[indexes] // is read off the loop
+	encoder  recordEncoder
+}
+
+func (x *indexSet) load(reader writebuffer.Reader) error {
+	loaded := &indexes{earlier: new(bloomIndex), layout: x.metadata.Layout}
 	var errs [4]error
 	loaded.controls, errs[0] = hashindex.Load(reader, hashindex.Tables{Records: tableControls, Summaries: tableControlSummaries})
 	loaded.nameSets, errs[1] = hashindex.Load(reader, hashindex.Tables{Records: tableNameSets, Summaries: tableNameSetSummaries})
 	loaded.replacements, errs[2] = hashindex.Load(reader, hashindex.Tables{Records: tableMarks, Summaries: tableMarkSummaries})
-	errs[3] = loaded.earlier.load(reader, s.metadata.IndexGeneration)
+	errs[3] = loaded.earlier.load(reader, x.metadata.IndexGeneration)
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	s.indexes.Store(loaded)
+	x.current.Store(loaded)
 	return nil
 }
 
@@ -65,26 +73,22 @@ func (s *State) DescribeLayout(reader writebuffer.Reader, now time.Time) (*Layou
 }
 
 // startLayout has no effect if the state has a layout, or started is nil. The caller stores the metadata.
-func (s *State) startLayout(started *Layout) {
-	if s.metadata.Layout == nil && started != nil {
-		next := *s.indexes.Load()
-		s.metadata.Layout, next.layout = started, started
-		s.indexes.Store(&next)
+func (x *indexSet) startLayout(started *Layout) {
+	if x.metadata.Layout == nil && started != nil {
+		next := *x.current.Load()
+		x.metadata.Layout, next.layout = started, started
+		x.current.Store(&next)
 	}
 }
 
-// getCloseTime returns a Unix time that no record of a command at now, nor the order that it names, is later than.
-func (s *State) getCloseTime(now time.Time) int64 {
-	return max(now.Unix(), s.metadata.Time, s.metadata.ExpiryClock) + int64(MaxTimestampLead.Seconds())
-}
-
-// putIndexRecord makes record the latest one for hash.
-func (s *State) putIndexRecord(batch *writebuffer.Buffer, now time.Time, index *hashindex.Index, hash hashindex.Hash, record msgp.Marshaler) (err error) {
-	if s.metadata.Layout == nil {
-		return s.putBloomRecord(batch, now.Unix(), hash, record)
+// putRecord makes record the latest one for hash.
+func (x *indexSet) putRecord(batch *writebuffer.Buffer, now time.Time, index *hashindex.Index, hash hashindex.Hash, record msgp.Marshaler) error {
+	if x.metadata.Layout == nil {
+		return x.putBloomRecord(batch, now.Unix(), hash, record)
 	}
-	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err == nil {
-		index.Put(batch, hash, s.scratch, s.getCloseTime(now))
+	value, err := x.encoder.encode(record)
+	if err == nil {
+		index.Put(batch, hash, value, x.metadata.getCloseTime(now))
 	}
 	return err
 }
@@ -99,21 +103,21 @@ func findIndexRecord[T any, P rpc.Message[T]](reader writebuffer.Reader, index *
 
 // findControl returns the latest record for a hash of kindControl, or nil. It may omit one that is older than controlRetention
 // at now. It may run off the loop.
-func (s *State) findControl(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
-	x := s.indexes.Load()
-	record, err := findIndexRecord[indexRecord](reader, x.controls, hash)
-	if record != nil || err != nil || x.layout != nil && now.Sub(time.Unix(x.layout.Time, 0)) > controlRetention {
+func (x *indexSet) findControl(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
+	current := x.current.Load()
+	record, err := findIndexRecord[indexRecord](reader, current.controls, hash)
+	if record != nil || err != nil || current.layout != nil && now.Sub(time.Unix(current.layout.Time, 0)) > controlRetention {
 		return record, err
 	}
-	return x.earlier.findRecord(reader, hash)
+	return current.earlier.findRecord(reader, hash)
 }
 
 // findNameSet returns the record for a hash of kindNameSet or kindAccountNameSet if it is at most MaxRecordAge old, or nil.
 // It may run off the loop.
-func (s *State) findNameSet(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
-	record, err := findIndexRecord[indexRecord](reader, s.indexes.Load().nameSets, hash)
+func (x *indexSet) findNameSet(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
+	record, err := findIndexRecord[indexRecord](reader, x.current.Load().nameSets, hash)
 	if record == nil && err == nil {
-		record, err = s.indexes.Load().earlier.findRecord(reader, hash)
+		record, err = x.current.Load().earlier.findRecord(reader, hash)
 	}
 	if record == nil || now.Sub(time.Unix(record.Time, 0)) > MaxRecordAge {
 		return nil, err
@@ -126,14 +130,14 @@ func hashOrderID(id shardapi.OrderID) hashindex.Hash {
 	return hashindex.Hash(hash[:])
 }
 
-// expireIndexes also closes their generations, which on a quiet shard would never be full, and so never expire.
-func (s *State) expireIndexes(batch *writebuffer.Buffer, now time.Time, findCutoff func(time.Duration) int64) {
+// expire also closes their generations, which on a quiet shard would never be full, and so never expire.
+func (x *indexSet) expire(batch *writebuffer.Buffer, now time.Time, findCutoff func(time.Duration) int64) {
 	expire := func(index *hashindex.Index, retention time.Duration) {
 		index.DeleteBefore(batch, findCutoff(retention))
-		index.CloseGeneration(batch, s.getCloseTime(now))
+		index.CloseGeneration(batch, x.metadata.getCloseTime(now))
 	}
-	x := s.indexes.Load()
-	expire(x.controls, controlRetention)
-	expire(x.nameSets, shardapi.OrderRetention)
-	expire(x.replacements, shardapi.OrderRetention) // A mark counts only while the order that it names exists.
+	current := x.current.Load()
+	expire(current.controls, controlRetention)
+	expire(current.nameSets, shardapi.OrderRetention)
+	expire(current.replacements, shardapi.OrderRetention) // A mark counts only while the order that it names exists.
 }

@@ -39,7 +39,7 @@ func GetKeyMark(reader writebuffer.Reader, request *shardapi.KeyMarkRequest) (*s
 	return &shardapi.KeyMarkReply{IsMarked: mark != nil, Cursor: *cursor}, err
 }
 
-func (s *State) markKeys(batch *writebuffer.Buffer, _ time.Time, request *shardapi.MarkKeysRequest) error {
+func (t *accountTable) markKeys(batch *writebuffer.Buffer, _ time.Time, request *shardapi.MarkKeysRequest) error {
 	page := &request.Page
 	for _, thumbprint := range page.Thumbprints {
 		batch.Set(makeMarkKey(thumbprint), nil)
@@ -51,7 +51,7 @@ func (s *State) markKeys(batch *writebuffer.Buffer, _ time.Time, request *sharda
 	if err != nil || *cursor != page.Start {
 		return err
 	}
-	return s.putRecord(batch, makeNumberKey(tableKeyCursors, uint32(request.Source)), &page.End)
+	return t.encoder.put(batch, makeNumberKey(tableKeyCursors, uint32(request.Source)), &page.End)
 }
 
 // resetKeyCursors makes the frontends copy all keys again, after a loss of data.

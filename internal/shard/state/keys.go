@@ -132,11 +132,20 @@ func deleteTable(batch *writebuffer.Buffer, table byte) {
 	batch.DeleteRange([]byte{table}, append([]byte{table}, bytes.Repeat([]byte{0xff}, maxKeySize)...))
 }
 
-// putRecord adds a write of record to batch.
-func (s *State) putRecord(batch *writebuffer.Buffer, key []byte, record msgp.Marshaler) (err error) {
-	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err != nil {
-		return err
+// recordEncoder writes records through a buffer that it reuses.
+type recordEncoder struct{ buffer []byte }
+
+// encode returns a result that is valid until the next call.
+func (e *recordEncoder) encode(record msgp.Marshaler) (_ []byte, err error) {
+	e.buffer, err = record.MarshalMsg(e.buffer[:0])
+	return e.buffer, err
+}
+
+// put adds a write of record to batch.
+func (e *recordEncoder) put(batch *writebuffer.Buffer, key []byte, record msgp.Marshaler) error {
+	value, err := e.encode(record)
+	if err == nil {
+		batch.Set(key, value)
 	}
-	batch.Set(key, s.scratch)
-	return nil
+	return err
 }

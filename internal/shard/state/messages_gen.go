@@ -4,6 +4,7 @@ package state
 
 import (
 	"github.com/tinylib/msgp/msgp"
+
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )

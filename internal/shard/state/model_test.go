@@ -208,7 +208,7 @@ func (m *model) advanceTime(startsLayout bool) {
 // checkOrder expects no order if expected is nil.
 func (m *model) checkOrder(id shardapi.OrderID, expected *modelOrder) {
 	for _, r := range m.replicas {
-		actual := testutil.Must(r.GetOrderState(r.buffer, id))
+		actual := testutil.Must(r.Orders.GetState(r.buffer, id))
 		if (actual == nil) != (expected == nil) || actual != nil && (actual.CurrentStatus() != expected.Status(m.now) || actual.Serial != expected.Serial) {
 			m.Fatalf("command %d: order %v is %+v, expected %+v", len(m.log), id, actual, expected)
 		}
@@ -225,8 +225,8 @@ func (m *model) checkIndexes(r *testReplica, o *modelOrder) {
 		}
 	}
 	probe := o.Order
-	testutil.RequireNoError(m, r.FindReusable(r.buffer, &probe, m.now))
-	if testutil.RequireNoError(m, r.ConfirmReused(r.buffer, &probe)); !slices.Equal(probe.Reused, expectedReuse) {
+	testutil.RequireNoError(m, r.Controls.FindReusable(r.buffer, &probe, m.now))
+	if testutil.RequireNoError(m, r.Controls.ConfirmReused(r.buffer, &probe)); !slices.Equal(probe.Reused, expectedReuse) {
 		m.Fatalf("command %d: %v reuses %v, expected %v", len(m.log), probe.Identifiers, probe.Reused, expectedReuse)
 	}
 
@@ -239,11 +239,11 @@ func (m *model) checkIndexes(r *testReplica, o *modelOrder) {
 			}
 		}
 	}
-	if actual := testutil.Must(r.FindPrecedent(r.buffer, o.Order.Account, o.Order.Identifiers, m.now)); actual != expectedPrecedent && !mayBeDeleted {
+	if actual := testutil.Must(r.Renewals.FindPrecedent(r.buffer, o.Order.Account, o.Order.Identifiers, m.now)); actual != expectedPrecedent && !mayBeDeleted {
 		m.Fatalf("command %d: %v has the precedent %d, expected %d", len(m.log), probe.Identifiers, actual, expectedPrecedent)
 	}
 
-	actual := testutil.Must(r.FindReplacement(r.buffer, o.Order.ID, false))
+	actual := testutil.Must(r.Renewals.FindReplacement(r.buffer, o.Order.ID, false))
 	if actual != o.replacement && m.getAge(o.replacement) <= shardapi.OrderRetention || actual != o.replacement && actual != (shardapi.OrderID{}) && m.getAge(actual) <= shardapi.OrderRetention {
 		m.Fatalf("command %d: %v is replaced by %v, expected %v", len(m.log), o.Order.ID, actual, o.replacement)
 	}
@@ -258,7 +258,7 @@ func (m *model) checkList(r *testReplica, account shardapi.AccountID) {
 	}
 	slices.SortFunc(expected, func(x, y shardapi.OrderID) int { return bytes.Compare(x[:], y[:]) })
 	for after := new(shardapi.OrderID); after != nil; {
-		page := testutil.Must(r.ListOrders(r.buffer, &shardapi.ListOrdersRequest{Account: account, After: *after}))
+		page := testutil.Must(r.Orders.List(r.buffer, &shardapi.ListOrdersRequest{Account: account, After: *after}))
 		actual, after = append(actual, page.Orders...), page.Last
 	}
 	if !slices.Equal(actual, expected) {

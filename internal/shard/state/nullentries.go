@@ -14,18 +14,18 @@ func (s *Stream) isUnverified(sequence uint64) bool {
 	return sequence < s.UnverifiedEnd || s.ComparedEnd <= sequence && sequence < s.GetUnmarkedEnd()
 }
 
-func (s *State) recordComparison(batch *writebuffer.Buffer, compared *Stream, result *Comparison) error {
+func (t *StreamTable) recordComparison(batch *writebuffer.Buffer, compared *Stream, result *Comparison) error {
 	compared.ComparedEnd = max(compared.ComparedEnd, result.End)
 	compared.UnverifiedEnd = max(compared.UnverifiedEnd, result.UnverifiedEnd)
-	return errors.Join(s.markNullEntries(batch, compared.Epoch, result.NullSequences), s.putMetadata(batch))
+	return errors.Join(t.markNullEntries(batch, compared.Epoch, result.NullSequences), t.metadata.put(batch))
 }
 
-func (s *State) markNullEntries(batch *writebuffer.Buffer, epoch uint16, sequences []uint64) error {
+func (t *StreamTable) markNullEntries(batch *writebuffer.Buffer, epoch uint16, sequences []uint64) error {
 	for _, sequence := range sequences {
 		issuance, err := GetIssuance(batch, shardapi.Position{Epoch: epoch, Sequence: sequence})
 		if issuance != nil {
 			issuance.IsNull = true
-			err = s.putRecord(batch, makePositionKey(tableIssuances, epoch, sequence), issuance)
+			err = t.encoder.put(batch, makePositionKey(tableIssuances, epoch, sequence), issuance)
 		}
 		if err != nil {
 			return err
@@ -35,10 +35,10 @@ func (s *State) markNullEntries(batch *writebuffer.Buffer, epoch uint16, sequenc
 }
 
 // ReadIssuanceReply omits the record of a null entry.
-func (s *State) ReadIssuanceReply(reader writebuffer.Reader, position shardapi.Position) (*shardapi.IssuanceReply, error) {
+func (t *StreamTable) ReadIssuanceReply(reader writebuffer.Reader, position shardapi.Position) (*shardapi.IssuanceReply, error) {
 	issuance, err := GetIssuance(reader, position)
 	if issuance == nil || issuance.IsNull {
 		return &shardapi.IssuanceReply{}, err
 	}
-	return &shardapi.IssuanceReply{Issuance: issuance, IsUnverified: s.findStream(position.Epoch).isUnverified(position.Sequence)}, err
+	return &shardapi.IssuanceReply{Issuance: issuance, IsUnverified: t.find(position.Epoch).isUnverified(position.Sequence)}, err
 }

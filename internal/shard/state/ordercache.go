@@ -91,23 +91,23 @@ func (c *orderCache) covers(id shardapi.OrderID) bool {
 }
 
 // IsCached reports whether the order id, or that it does not exist, is known without a database read.
-func (s *State) IsCached(id shardapi.OrderID) bool { return s.orders.covers(id) }
+func (t *OrderTable) IsCached(id shardapi.OrderID) bool { return t.cache.covers(id) }
 
 // ListUncached returns id if it is not cached, and otherwise the ListUncachedSources of that order.
-func (s *State) ListUncached(id shardapi.OrderID) []shardapi.OrderID {
-	if stored := s.orders.orders[id]; stored != nil {
-		return s.ListUncachedSources(&stored.order)
+func (t *OrderTable) ListUncached(id shardapi.OrderID) []shardapi.OrderID {
+	if stored := t.cache.orders[id]; stored != nil {
+		return t.ListUncachedSources(&stored.order)
 	}
-	if s.IsCached(id) {
+	if t.IsCached(id) {
 		return nil
 	}
 	return []shardapi.OrderID{id}
 }
 
 // ListUncachedSources returns the uncached orders whose authorizations order reuses.
-func (s *State) ListUncachedSources(order *shardapi.Order) (ids []shardapi.OrderID) {
+func (t *OrderTable) ListUncachedSources(order *shardapi.Order) (ids []shardapi.OrderID) {
 	for _, reused := range order.Reused {
-		if reused != (shardapi.AuthorizationID{}) && !s.IsCached(reused.Order) && !slices.Contains(ids, reused.Order) {
+		if reused != (shardapi.AuthorizationID{}) && !t.IsCached(reused.Order) && !slices.Contains(ids, reused.Order) {
 			ids = append(ids, reused.Order)
 		}
 	}
@@ -122,8 +122,9 @@ type OrderLoad struct {
 }
 
 // StartLoad begins a read of the uncached orders with ids. FinishLoad must follow.
-func (s *State) StartLoad(ids []shardapi.OrderID) *OrderLoad {
-	c, load := &s.orders, &OrderLoad{ids: ids, results: make([]*storedOrder, len(ids))}
+func (t *OrderTable) StartLoad(ids []shardapi.OrderID) *OrderLoad {
+	c := &t.cache
+	load := &OrderLoad{ids: ids, results: make([]*storedOrder, len(ids))}
 	for _, id := range ids {
 		if c.loadNumbers[id] == 0 {
 			c.loadCount++
@@ -143,14 +144,14 @@ func (l *OrderLoad) Read(reader writebuffer.Reader) (err error) {
 }
 
 // FinishLoad caches the results of load, except those that may be outdated.
-func (s *State) FinishLoad(load *OrderLoad) {
+func (t *OrderTable) FinishLoad(load *OrderLoad) {
 	for i, id := range load.ids {
-		if s.orders.loadNumbers[id] != load.numbers[i] {
+		if t.cache.loadNumbers[id] != load.numbers[i] {
 			continue
 		}
-		delete(s.orders.loadNumbers, id)
+		delete(t.cache.loadNumbers, id)
 		if load.results[i] != nil {
-			s.orders.insert(load.results[i])
+			t.cache.insert(load.results[i])
 		}
 	}
 }

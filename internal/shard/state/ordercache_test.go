@@ -20,12 +20,12 @@ func TestLoadCachesAnOrderUnlessACommandHasChangedIt(t *testing.T) {
 	r, order := m.replicas[0], m.orders[0]
 	for _, isChanged := range []bool{false, true} {
 		testutil.RequireNoError(t, r.Load(r.buffer))
-		load := r.StartLoad(r.ListUncached(order.Order.ID))
+		load := r.Orders.StartLoad(r.Orders.ListUncached(order.Order.ID))
 		testutil.RequireNoError(t, load.Read(r.buffer.Latest()))
 		if isChanged {
 			m.recordValidation(order, shardapi.ValidationFailed)
 		}
-		if r.FinishLoad(load); !r.IsCached(order.Order.ID) || len(load.ids) != 1 {
+		if r.Orders.FinishLoad(load); !r.Orders.IsCached(order.Order.ID) || len(load.ids) != 1 {
 			t.Errorf("changed: %t: the load of %d orders has not cached the order", isChanged, len(load.ids))
 		}
 		m.checkOrder(order.Order.ID, order)

@@ -76,10 +76,10 @@ func (l *partitionList) deleteBefore(batch *writebuffer.Buffer, day uint32) {
 }
 
 // indexOrder adds order to the list of its account.
-func (s *State) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, outcome orderOutcome) {
-	finalizedCount, _ := s.CountEntries()
+func (t *OrderTable) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, outcome orderOutcome) {
+	finalizedCount, _ := t.streams.CountEntries()
 	current := partition{toDay(order.ID.CreatedAt()), uint32(finalizedCount / partitionSize)}
-	s.partitions.add(current)
+	t.partitions.add(current)
 	var value []byte
 	if outcome != outcomeOpen {
 		value = []byte{byte(outcome)}
@@ -88,13 +88,13 @@ func (s *State) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, out
 }
 
 // indexOutcome follows a change of stored.finalization.
-func (s *State) indexOutcome(batch *writebuffer.Buffer, stored *storedOrder) {
+func (t *OrderTable) indexOutcome(batch *writebuffer.Buffer, stored *storedOrder) {
 	switch stage := stored.finalization.Stage; {
-	case s.metadata.Layout == nil:
+	case t.metadata.Layout == nil:
 	case stage == shardapi.FinalizationSequenced:
-		s.indexOrder(batch, &stored.order, outcomeSequenced)
+		t.indexOrder(batch, &stored.order, outcomeSequenced)
 	case stage == shardapi.FinalizationFailed:
-		s.indexOrder(batch, &stored.order, outcomeFailed)
+		t.indexOrder(batch, &stored.order, outcomeFailed)
 	}
 }
 
@@ -134,12 +134,12 @@ func findListedOrders(reader writebuffer.Reader, partitions []partition, account
 	return page, nil
 }
 
-func (s *State) ListOrders(reader writebuffer.Reader, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-	after := shardapi.FirstOrderID(s.shard, s.GetTime().Add(-maxListedAge))
+func (t *OrderTable) List(reader writebuffer.Reader, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
+	after := shardapi.FirstOrderID(t.shard, t.metadata.getTime().Add(-maxListedAge))
 	if bytes.Compare(request.After[:], after[:]) > 0 {
 		after = request.After
 	}
-	page, err := findListedOrders(reader, s.partitions.getAll(), request.Account, after)
+	page, err := findListedOrders(reader, t.partitions.getAll(), request.Account, after)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (s *State) ListOrders(reader writebuffer.Reader, request *shardapi.ListOrde
 	for _, listed := range page {
 		isListed := listed.outcome == outcomeSequenced
 		if listed.outcome == outcomeOpen {
-			current, err := s.GetOrderState(reader, listed.id)
+			current, err := t.GetState(reader, listed.id)
 			if err != nil {
 				return nil, err
 			}

@@ -9,9 +9,9 @@ import (
 )
 
 // ListOrigins returns the origins of those of the ascending serials of the CA with caIndex that have an issuance record.
-func (s *State) ListOrigins(reader writebuffer.Reader, caIndex int, serials []mtc.Serial) (*shardapi.OriginList, error) {
+func (t *StreamTable) ListOrigins(reader writebuffer.Reader, caIndex int, serials []mtc.Serial) (*shardapi.OriginList, error) {
 	list := new(shardapi.OriginList)
-	for _, searched := range s.metadata.Streams {
+	for _, searched := range t.metadata.Streams {
 		if shardapi.GetCAIndex(searched.Epoch) != caIndex {
 			continue
 		}

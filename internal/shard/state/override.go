@@ -17,11 +17,11 @@ func predatesOverride(order *shardapi.Order, overrideID uint64) bool {
 }
 
 // FailIfOverridden makes request fail its order if that predates an override, because the log may have its leaf already (I5).
-func (s *State) FailIfOverridden(reader writebuffer.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
+func (t *OrderTable) FailIfOverridden(reader writebuffer.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
 	if overrideID == 0 {
 		return nil
 	}
-	stored, err := s.orders.get(reader, request.Issuance.Order)
+	stored, err := t.cache.get(reader, request.Issuance.Order)
 	if stored != nil && predatesOverride(&stored.order, overrideID) {
 		request.Stage, request.Job = shardapi.FinalizationFailed, 0
 		request.Problem = acme.NewProblem(acme.ServerInternal, "the CA has lost stored data since this order was created; place a new order")
@@ -31,12 +31,12 @@ func (s *State) FailIfOverridden(reader writebuffer.Reader, request *shardapi.Fi
 
 // skipOverriddenValidations follows record, which is nil or of kindControl, to the latest unexpired validation whose
 // order does not predate the override overrideID. It returns nil if there is none.
-func (s *State) skipOverriddenValidations(reader writebuffer.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
+func (c *ControlIndex) skipOverriddenValidations(reader writebuffer.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
 	if record == nil || overrideID == 0 {
 		return record, nil
 	}
 	for id := record.ID; id != nil; {
-		source, err := s.getAuthorization(reader, *id)
+		source, err := c.orders.getAuthorization(reader, *id)
 		if source == nil || now.After(source.validations[id.Index].Validation.Expiry(&source.order)) {
 			return nil, err
 		}

@@ -7,25 +7,35 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/shard/counters"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // This file alone decides whether an order is a renewal, and from which limits that exempts it. A frontend only reports what
 // the other shards know, and whether the certificate in "replaces" is due.
 
+// RenewalIndex records which sets of identifiers were finalized, and which order replaces which.
+type RenewalIndex struct {
+	metadata *metadataRecord
+	orders   *OrderTable
+	indexes  *indexSet
+	counters *counters.Table // nil in a view
+	encoder  recordEncoder
+}
+
 // recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
-func (s *State) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, issuance *shardapi.Issuance) error {
+func (r *RenewalIndex) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, issuance *shardapi.Issuance) error {
 	for _, key := range order.AttemptKeys {
-		s.counters.Decrement(batch, key)
+		r.counters.Decrement(batch, key)
 	}
 	switch {
 	case mayBeMissingPrecedent(issuance) && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
-		return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
+		return r.indexes.putRecord(batch, now, r.indexes.current.Load().nameSets, hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
 	}
 	hash := hashIdentifiers(kindNameSet, shardapi.AccountID{}, order.Identifiers...)
-	return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
+	return r.indexes.putRecord(batch, now, r.indexes.current.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
 }
 
 // mayBeMissingPrecedent reports whether the certificate has passed a limit, so that its names are a precedent only if they were one before.
@@ -34,8 +44,8 @@ func mayBeMissingPrecedent(issuance *shardapi.Issuance) bool {
 }
 
 // FindPrecedent reports who has finalized an order for exactly identifiers within MaxRecordAge. It may run off the loop.
-func (s *State) FindPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
-	latest, err := s.findNameSet(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
+func (r *RenewalIndex) FindPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
+	latest, err := r.indexes.findNameSet(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
 	switch {
 	case err != nil:
 		return shardapi.PrecedentNone, err
@@ -43,10 +53,10 @@ func (s *State) FindPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 		return shardapi.PrecedentSameAccount, nil
 	case latest != nil:
 		return shardapi.PrecedentOtherAccount, nil
-	case !s.hasAccountPlacement.Load():
+	case !r.metadata.hasAccountPlacement.Load():
 		return shardapi.PrecedentNone, nil
 	}
-	own, err := s.findNameSet(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
+	own, err := r.indexes.findNameSet(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
 	if own == nil {
 		return shardapi.PrecedentNone, err
 	}
@@ -55,7 +65,7 @@ func (s *State) FindPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 
 // ReadHistory raises request.Limits.Precedent to what this shard knows, and sets request.Replaced if request.Order may replace
 // request.Predecessor. It may run off the loop, because an issuance record never changes its entry, account or order.
-func (s *State) ReadHistory(reader writebuffer.Reader, request *shardapi.CreateOrderRequest, now time.Time) error {
+func (r *RenewalIndex) ReadHistory(reader writebuffer.Reader, request *shardapi.CreateOrderRequest, now time.Time) error {
 	order := &request.Order
 	if request.Predecessor != nil {
 		request.Replaced = nil
@@ -73,31 +83,24 @@ func (s *State) ReadHistory(reader writebuffer.Reader, request *shardapi.CreateO
 			return nil
 		}
 	}
-	precedent, err := s.FindPrecedent(reader, order.Account, order.Identifiers, now)
+	precedent, err := r.FindPrecedent(reader, order.Account, order.Identifiers, now)
 	request.Limits.Precedent = max(request.Limits.Precedent, precedent)
 	return err
 }
 
-// updatePlacementFlag sets hasAccountPlacement from the metadata.
-func (s *State) updatePlacementFlag() {
-	age := time.Duration(s.metadata.ExpiryClock-s.metadata.NamePlacementTime) * time.Second
-	isRecent := s.metadata.NamePlacementTime == 0 || age <= shardapi.OrderLifetime+MaxRecordAge
-	s.hasAccountPlacement.Store(s.metadata.ExpiryClock != 0 && isRecent)
-}
-
 // SelectExemption sets the fields of order that describe its exemption, and returns the charges that the exemption costs.
-func (s *State) SelectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.QuotaRequest) {
+func (r *RenewalIndex) SelectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.QuotaRequest) {
 	replacementCharges, renewalCharges := slices.Clip(limits.ReplacementAttempts), []shardapi.QuotaRequest{limits.RenewalAttempts}
 	if limits.Precedent != shardapi.PrecedentSameAccount {
 		renewalCharges = append(renewalCharges, limits.TransferAttempts)
 	}
 	order.Renewal, order.SkipsValidationLimit, order.AttemptKeys = limits.Precedent != shardapi.PrecedentNone, false, nil
 	switch {
-	case limits.Replacement != shardapi.ExemptionNone && s.counters.Check(replacementCharges, now) == nil:
+	case limits.Replacement != shardapi.ExemptionNone && r.counters.Check(replacementCharges, now) == nil:
 		order.Exemption, order.SkipsValidationLimit, charges = limits.Replacement, true, replacementCharges
-	case order.Renewal && s.counters.Check(renewalCharges, now) == nil:
+	case order.Renewal && r.counters.Check(renewalCharges, now) == nil:
 		order.Exemption, charges = shardapi.ExemptionRenewal, renewalCharges
-		if limits.Precedent == shardapi.PrecedentSameAccount && s.counters.IsZero(limits.RenewalAttempts.Key, now) {
+		if limits.Precedent == shardapi.PrecedentSameAccount && r.counters.IsZero(limits.RenewalAttempts.Key, now) {
 			order.SkipsValidationLimit = true
 		}
 	case order.Renewal:
@@ -112,4 +115,4 @@ func (s *State) SelectExemption(order *shardapi.Order, limits *shardapi.OrderLim
 }
 
 // HasOrdersPlacedByAccount reports whether an order without IsPlacedByName may be a precedent.
-func (s *State) HasOrdersPlacedByAccount() bool { return s.hasAccountPlacement.Load() }
+func (s *State) HasOrdersPlacedByAccount() bool { return s.metadata.hasAccountPlacement.Load() }

@@ -14,13 +14,13 @@ func GetRules(reader writebuffer.Reader) (*shardapi.RuleList, error) {
 	return cmp.Or(list, new(shardapi.RuleList)), err
 }
 
-func (s *State) storeRules(batch *writebuffer.Buffer, _ time.Time, request *shardapi.StoreRulesRequest) error {
-	if s.metadata.RuleVersion >= request.List.Version || s.metadata.RuleVersion > request.MaxPreviousVersion {
+func (t *accountTable) storeRules(batch *writebuffer.Buffer, _ time.Time, request *shardapi.StoreRulesRequest) error {
+	if t.metadata.RuleVersion >= request.List.Version || t.metadata.RuleVersion > request.MaxPreviousVersion {
 		return nil
 	}
-	s.metadata.RuleVersion = request.List.Version
-	if err := s.putMetadata(batch); err != nil {
+	t.metadata.RuleVersion = request.List.Version
+	if err := t.metadata.put(batch); err != nil {
 		return err
 	}
-	return s.putRecord(batch, []byte{tableRules}, &request.List)
+	return t.encoder.put(batch, []byte{tableRules}, &request.List)
 }

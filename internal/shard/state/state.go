@@ -8,13 +8,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
-	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/counters"
@@ -50,26 +48,25 @@ func AppendCommand(dst []byte, kind byte, now time.Time, message msgp.Marshaler)
 }
 
 // State is the deterministic state machine of a shard. Every command is idempotent, and one whose
-// precondition does not hold has no effect.
+// precondition is false has no effect.
+//
+// State applies the commands that span its parts. The exported methods of the parts do not change the replicated state.
 type State struct {
-	shard      uint16
-	metadata   Metadata // equal to the stored record
-	orders     orderCache
-	indexes    atomic.Pointer[indexes]
-	partitions partitionList
-	ages       retention.Timeline // equal to the stored record
-	counters   *counters.Table
-	// hasAccountPlacement means that an order without IsPlacedByName may be a precedent. It is read off the loop.
-	hasAccountPlacement atomic.Bool
+	// Each part refers only to later ones.
+	Renewals RenewalIndex
+	Controls ControlIndex
+	Orders   OrderTable
+	Streams  StreamTable
+	accounts accountTable
+	Trails   AuditTrails
+	indexes  indexSet
+	counters *counters.Table
+	metadata metadataRecord
+
+	ages           retention.Timeline // equal to the stored record
+	onOrderCreated func(*shardapi.Order)
 	// result is what the last command returns to its proposer, or nil.
 	result any
-	// lastSpan is the span that FindSerial last read. Orders are released in sequence, so most share it.
-	lastSpan epochSpan
-	scratch  []byte
-	observer Observer
-	trails   [audit.TrailCount]audit.Trail
-	// auditRecord is reused by newOrderRecord.
-	auditRecord audit.Record
 }
 
 // Observer is notified while a command is applied. Each field may be nil.
@@ -80,26 +77,28 @@ type Observer struct {
 }
 
 // New returns the state of the shard with number. The first call must be Load.
-func New(number uint16, observer Observer) *State { return &State{shard: number, observer: observer} }
+func New(number uint16, observer Observer) *State {
+	s := &State{onOrderCreated: observer.OnOrderCreated}
+	s.Renewals = RenewalIndex{metadata: &s.metadata, orders: &s.Orders, indexes: &s.indexes}
+	s.Controls = ControlIndex{metadata: &s.metadata, orders: &s.Orders, indexes: &s.indexes}
+	s.Orders = OrderTable{shard: number, metadata: &s.metadata, streams: &s.Streams}
+	s.Streams = StreamTable{metadata: &s.metadata}
+	s.accounts = accountTable{metadata: &s.metadata, trails: &s.Trails, onRestricted: observer.OnAccountRestricted}
+	s.Trails = AuditTrails{metadata: &s.metadata}
+	s.indexes = indexSet{metadata: &s.metadata}
+	return s
+}
 
 // GetMetadata returns a copy of the metadata, whose slices the caller must not modify.
-func (s *State) GetMetadata() Metadata { return s.metadata }
+func (s *State) GetMetadata() Metadata { return s.metadata.Metadata }
 
 // GetAges returns the timeline of the records, which the caller must not modify.
 func (s *State) GetAges() *retention.Timeline { return &s.ages }
 
 // Load rebuilds all that the state keeps in memory.
 func (s *State) Load(reader writebuffer.Reader) error {
-	stored, err := getRecord[Metadata](reader, makeMetadataKey())
-	switch {
-	case err != nil:
+	if err := s.metadata.load(reader); err != nil {
 		return err
-	case stored == nil:
-		s.metadata = Metadata{Version: formatVersion, Streams: []Stream{{}}}
-	case stored.Version != formatVersion:
-		return fmt.Errorf("shard state has format version %d, expected %d", stored.Version, formatVersion)
-	default:
-		s.metadata = *stored
 	}
 	ages, err := reader.Get([]byte{tableAges})
 	if s.ages = (retention.Timeline{}); ages != nil {
@@ -108,27 +107,24 @@ func (s *State) Load(reader writebuffer.Reader) error {
 	if err != nil {
 		return err
 	}
-	s.lastSpan, s.counters = epochSpan{}, new(counters.Table)
-	s.updatePlacementFlag()
-	return errors.Join(s.counters.Load(reader, tableCounters, s.GetTime()), s.orders.reset(reader), s.partitions.load(reader), s.loadIndexes(reader), s.loadTrails(reader))
+	s.Streams.lastSpan = epochSpan{}
+	s.counters = new(counters.Table)
+	s.Renewals.counters = s.counters
+	return errors.Join(s.counters.Load(reader, tableCounters, s.GetTime()), s.Orders.cache.reset(reader), s.Orders.partitions.load(reader),
+		s.indexes.load(reader), s.Trails.load(reader))
 }
 
 // OpenView returns a state that only reads, from snapshot. It has no order cache and no counters. It may run off the loop.
 func (s *State) OpenView(snapshot writebuffer.Reader) (*State, error) {
-	view := &State{shard: s.shard}
+	view := New(s.Orders.shard, Observer{})
 	encoded, err := snapshot.Get(makeMetadataKey())
 	if encoded != nil {
 		_, err = view.metadata.UnmarshalMsg(encoded)
 	}
-	view.indexes.Store(s.indexes.Load())
-	view.partitions.sorted.Store(s.partitions.sorted.Load())
-	view.updatePlacementFlag()
+	view.indexes.current.Store(s.indexes.current.Load())
+	view.Orders.partitions.sorted.Store(s.Orders.partitions.sorted.Load())
+	view.metadata.updatePlacementFlag()
 	return view, err
-}
-
-func (s *State) putMetadata(batch *writebuffer.Buffer) error {
-	s.updatePlacementFlag()
-	return s.putRecord(batch, makeMetadataKey(), &s.metadata)
 }
 
 // Apply executes a committed command, and returns its result for the proposer, or nil. FinishEntry must follow in the same update of batch.
@@ -138,15 +134,18 @@ func (s *State) Apply(batch *writebuffer.Buffer, command []byte) (any, error) {
 	return s.result, err
 }
 
+// FinishEntry writes the audit records of the commands since the last call.
+func (s *State) FinishEntry(batch *writebuffer.Buffer) { s.Trails.finishPages(batch) }
+
 func (s *State) dispatchCommand(batch *writebuffer.Buffer, command []byte) error {
 	if len(command) < commandHeaderSize {
 		return fmt.Errorf("command has %d bytes, expected at least %d", len(command), commandHeaderSize)
 	}
 	switch kind := command[0]; kind {
 	case CommandClaimKey:
-		return applyMessage(batch, command, s.claimKey)
+		return applyMessage(batch, command, s.accounts.claimKey)
 	case CommandUpdateAccount:
-		return applyMessage(batch, command, s.updateAccount)
+		return applyMessage(batch, command, s.accounts.updateAccount)
 	case CommandCreateOrder:
 		return applyMessage(batch, command, s.createOrder)
 	case CommandRecordValidation:
@@ -158,21 +157,21 @@ func (s *State) dispatchCommand(batch *writebuffer.Buffer, command []byte) error
 	case CommandExpire:
 		return applyMessage(batch, command, s.expireRecords)
 	case CommandClaimReplacement:
-		return applyMessage(batch, command, s.claimReplacement)
+		return applyMessage(batch, command, s.Renewals.claimReplacement)
 	case CommandCancelReplacement:
-		return applyMessage(batch, command, s.cancelReplacement)
+		return applyMessage(batch, command, s.Renewals.cancelReplacement)
 	case CommandRecordFailure:
-		return applyMessage(batch, command, s.recordFailure)
+		return applyMessage(batch, command, s.accounts.recordFailure)
 	case CommandDeleteStreaks:
-		return applyMessage(batch, command, s.deleteStreaks)
+		return applyMessage(batch, command, s.accounts.deleteStreaks)
 	case CommandStoreRules:
-		return applyMessage(batch, command, s.storeRules)
+		return applyMessage(batch, command, s.accounts.storeRules)
 	case CommandSuspendAccount:
-		return applyMessage(batch, command, s.suspendAccount)
+		return applyMessage(batch, command, s.accounts.suspendAccount)
 	case CommandAppendAudit:
-		return applyMessage(batch, command, s.appendAuditRecords)
+		return applyMessage(batch, command, s.Trails.appendRecords)
 	case CommandMarkKeys:
-		return applyMessage(batch, command, s.markKeys)
+		return applyMessage(batch, command, s.accounts.markKeys)
 	case CommandApplyEvents:
 		return applyMessage(batch, command, s.applyEvents)
 	case CommandRestoreAccounts:

@@ -16,15 +16,16 @@ import (
 
 func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 	serials := []mtc.Serial{mtc.NewSerial(1, 5), 0, 0, 0, mtc.NewSerial(1, 9), 0}
-	s := State{metadata: Metadata{Streams: []Stream{{Certified: uint64(len(serials))}}}}
+	s := New(0, Observer{})
+	s.metadata.Streams = []Stream{{Certified: uint64(len(serials))}}
 	batch := buffertest.Open(t, vfs.NewMem())
 	for index, serial := range serials {
 		sequence := uint64(index)
-		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableSpans, 0, sequence), &Span{FirstSequence: sequence, Count: 1, FirstSerial: serial}))
-		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
+		testutil.RequireNoError(t, s.Streams.encoder.put(batch, makePositionKey(tableSpans, 0, sequence), &Span{FirstSequence: sequence, Count: 1, FirstSerial: serial}))
+		testutil.RequireNoError(t, s.Streams.encoder.put(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
 	}
 	for _, index := range []int64{0, 4} {
-		if reply, err := s.FindIssuance(batch, 0, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
+		if reply, err := s.Streams.FindIssuance(batch, 0, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
 			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], reply, err, index)
 		}
 	}
@@ -44,11 +45,11 @@ func TestOrderListMergesPartitions(t *testing.T) {
 			order.Account = testAccount
 			expected = append(expected, listedOrder{order.ID, outcome})
 		}
-		s.indexOrder(batch, &order, outcomeOpen)
+		s.Orders.indexOrder(batch, &order, outcomeOpen)
 		s.metadata.Streams[0].Next += uint64(i / 18 % 2 * partitionSize)
-		s.indexOrder(batch, &order, outcome)
+		s.Orders.indexOrder(batch, &order, outcome)
 	}
-	for _, partitions := range [][]partition{s.partitions.getAll(), loadTestState(t, batch).partitions.getAll()} {
+	for _, partitions := range [][]partition{s.Orders.partitions.getAll(), loadTestState(t, batch).Orders.partitions.getAll()} {
 		var after shardapi.OrderID
 		for _, page := range [][]listedOrder{expected[:listPageSize], expected[listPageSize:], nil} {
 			actual, err := findListedOrders(batch, partitions, testAccount, after)
@@ -88,7 +89,7 @@ func TestCommandsOfEarlierReleasesWriteNoAuditRecord(t *testing.T) {
 	checkTables()
 	m.commit(CommandFinalizeOrder, &shardapi.FinalizeRequest{Stage: shardapi.FinalizationSequenced, Issuance: shardapi.Issuance{Order: order.ID}})
 	m.commit(CommandCertified, &CertifiedCommand{Spans: []Span{{Count: 1, FirstSerial: mtc.NewSerial(1, 0)}}})
-	if finalizedCount, certifiedCount := m.replicas[0].CountEntries(); finalizedCount != 1 || certifiedCount != 1 {
+	if finalizedCount, certifiedCount := m.replicas[0].Streams.CountEntries(); finalizedCount != 1 || certifiedCount != 1 {
 		t.Fatalf("%d entries are finalized and %d certified, expected 1", finalizedCount, certifiedCount)
 	}
 	checkTables()

@@ -8,44 +8,51 @@ import (
 	"sort"
 	"time"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
+
+// StreamTable is the issuance records by position, and the spans that map positions to serial numbers.
+type StreamTable struct {
+	metadata *metadataRecord // has the Stream of each epoch
+	// lastSpan is the span that FindSerial last read. Orders are released in sequence, so most share it.
+	lastSpan epochSpan
+	encoder  recordEncoder
+}
 
 type epochSpan struct {
 	epoch uint16
 	Span
 }
 
-// findStream returns the stream of epoch, or nil.
-func (s *State) findStream(epoch uint16) *Stream {
-	for i := len(s.metadata.Streams) - 1; i >= 0; i-- {
-		if s.metadata.Streams[i].Epoch == epoch {
-			return &s.metadata.Streams[i]
+// find returns the stream of epoch, or nil.
+func (t *StreamTable) find(epoch uint16) *Stream {
+	for i := len(t.metadata.Streams) - 1; i >= 0; i-- {
+		if t.metadata.Streams[i].Epoch == epoch {
+			return &t.metadata.Streams[i]
 		}
 	}
 	return nil
 }
 
-// GetStream returns the stream of epoch, which is empty before its first entry.
-func (s *State) GetStream(epoch uint16) Stream {
-	if found := s.findStream(epoch); found != nil {
+// Get returns the stream of epoch, which is empty before its first entry.
+func (t *StreamTable) Get(epoch uint16) Stream {
+	if found := t.find(epoch); found != nil {
 		return *found
 	}
 	return Stream{Epoch: epoch}
 }
 
-// GetOpenStream returns the stream that the next entry for the CA with caIndex joins.
-func (s *State) GetOpenStream(caIndex int) Stream {
-	overrideCount := s.metadata.Streams[len(s.metadata.Streams)-1].Epoch & shardapi.MaxOverrideCount
-	return s.GetStream(shardapi.MakeEpoch(caIndex, overrideCount))
+// GetOpen returns the stream that the next entry for the CA with caIndex joins.
+func (t *StreamTable) GetOpen(caIndex int) Stream {
+	overrideCount := t.metadata.Streams[len(t.metadata.Streams)-1].Epoch & shardapi.MaxOverrideCount
+	return t.Get(shardapi.MakeEpoch(caIndex, overrideCount))
 }
 
 // FindBacklog returns the oldest stream to the CA with caIndex that has uncertified entries, or an empty one.
-func (s *State) FindBacklog(caIndex int) Stream {
-	for _, candidate := range s.metadata.Streams {
+func (t *StreamTable) FindBacklog(caIndex int) Stream {
+	for _, candidate := range t.metadata.Streams {
 		if candidate.Certified < candidate.Next && shardapi.GetCAIndex(candidate.Epoch) == caIndex {
 			return candidate
 		}
@@ -54,8 +61,8 @@ func (s *State) FindBacklog(caIndex int) Stream {
 }
 
 // CountEntries returns the numbers of finalized and of certified entries over all epochs.
-func (s *State) CountEntries() (finalized, certified uint64) {
-	for _, counted := range s.metadata.Streams {
+func (t *StreamTable) CountEntries() (finalized, certified uint64) {
+	for _, counted := range t.metadata.Streams {
 		finalized += counted.Next
 		certified += counted.Certified
 	}
@@ -63,8 +70,8 @@ func (s *State) CountEntries() (finalized, certified uint64) {
 }
 
 // CountCAEntries is CountEntries for the streams to the CA with caIndex.
-func (s *State) CountCAEntries(caIndex int) (finalized, certified uint64) {
-	for _, counted := range s.metadata.Streams {
+func (t *StreamTable) CountCAEntries(caIndex int) (finalized, certified uint64) {
+	for _, counted := range t.metadata.Streams {
 		if shardapi.GetCAIndex(counted.Epoch) == caIndex {
 			finalized += counted.Next
 			certified += counted.Certified
@@ -73,38 +80,46 @@ func (s *State) CountCAEntries(caIndex int) (finalized, certified uint64) {
 	return finalized, certified
 }
 
-func (s *State) IsCertified(position shardapi.Position) bool {
-	return position.Sequence < s.findStream(position.Epoch).Certified
+func (t *StreamTable) IsCertified(position shardapi.Position) bool {
+	return position.Sequence < t.find(position.Epoch).Certified
 }
 
-// appendIssuance completes issuance from its order and appends it to the open stream of the CA with caIndex.
-func (s *State) appendIssuance(batch *writebuffer.Buffer, caIndex int, issuance *shardapi.Issuance) (shardapi.Position, error) {
-	stored, err := s.orders.get(batch, issuance.Order)
-	if err != nil {
-		return shardapi.Position{}, err
-	}
-	issuance.Account = stored.order.Account
-	issuance.Validations = make([]shardapi.Evidence, len(stored.validations))
-	issuance.Deadline = time.Unix(issuance.CAATime, 0).Add(shardapi.CAALifetime).Unix()
-	for i := range issuance.Validations {
-		record, err := s.getValidation(batch, stored, i)
-		if err != nil {
-			return shardapi.Position{}, err
-		}
-		issuance.Validations[i] = shardapi.Evidence{Type: record.Validation.Type, Time: record.Validation.Time, Detail: record.Evidence}
-		issuance.Deadline = min(issuance.Deadline, record.Validation.Expiry(&stored.order).Add(shardapi.SigningReserve).Unix())
-	}
-
-	open := s.GetOpenStream(caIndex)
-	if s.findStream(open.Epoch) == nil {
-		s.metadata.Streams = append(s.metadata.Streams, open)
+// appendIssuance appends issuance to the open stream of the CA with caIndex.
+func (t *StreamTable) appendIssuance(batch *writebuffer.Buffer, caIndex int, issuance *shardapi.Issuance) (shardapi.Position, error) {
+	open := t.GetOpen(caIndex)
+	if t.find(open.Epoch) == nil {
+		t.metadata.Streams = append(t.metadata.Streams, open)
 	}
 	position := shardapi.Position{Epoch: open.Epoch, Sequence: open.Next}
-	s.findStream(open.Epoch).Next++
-	if err := s.putRecord(batch, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance); err != nil {
+	t.find(open.Epoch).Next++
+	if err := t.encoder.put(batch, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance); err != nil {
 		return position, err
 	}
-	return position, s.putMetadata(batch)
+	return position, t.metadata.put(batch)
+}
+
+// appendSpans certifies the spans of command, which continue the certified entries of stream. The caller stores the metadata.
+func (t *StreamTable) appendSpans(batch *writebuffer.Buffer, now time.Time, stream *Stream, command *CertifiedCommand) error {
+	for _, added := range command.Spans {
+		added.Time = now.Unix()
+		stream.Certified += added.Count
+		if command.ListsNullSequences {
+			stream.MarkedCount += added.Count
+		}
+		if err := t.encoder.put(batch, makePositionKey(tableSpans, command.Epoch, stream.Certified-1), &added); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expire deletes the issuance records and spans that were certified before cutoff, in Unix seconds.
+func (t *StreamTable) expire(batch *writebuffer.Buffer, cutoff int64) (err error) {
+	t.lastSpan = epochSpan{}
+	for _, stream := range t.metadata.Streams {
+		err = errors.Join(err, expireIssuances(batch, stream.Epoch, cutoff))
+	}
+	return err
 }
 
 func GetIssuance(reader writebuffer.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
@@ -137,11 +152,11 @@ func scanSpans(reader writebuffer.Reader, epoch uint16, start uint64, visit func
 var ErrSpanDeleted = errors.New("the span is deleted")
 
 // FindSerial returns the serial number of the entry at position, or 0 before its certification.
-func (s *State) FindSerial(reader writebuffer.Reader, position shardapi.Position) (mtc.Serial, error) {
-	if !s.IsCertified(position) {
+func (t *StreamTable) FindSerial(reader writebuffer.Reader, position shardapi.Position) (mtc.Serial, error) {
+	if !t.IsCertified(position) {
 		return 0, nil
 	}
-	last := &s.lastSpan
+	last := &t.lastSpan
 	if last.epoch != position.Epoch || !last.contains(position.Sequence) {
 		found, err := findSpan(reader, position)
 		if *last = (epochSpan{epoch: position.Epoch, Span: found}); err != nil || !found.contains(position.Sequence) {
@@ -161,8 +176,8 @@ func findSpan(reader writebuffer.Reader, position shardapi.Position) (found Span
 }
 
 // FindIssuance looks for the record with serial in the logs of the CA with caIndex. Within an epoch, serial numbers grow with sequence numbers.
-func (s *State) FindIssuance(reader writebuffer.Reader, caIndex int, serial mtc.Serial) (*shardapi.IssuanceReply, error) {
-	for _, searched := range s.metadata.Streams {
+func (t *StreamTable) FindIssuance(reader writebuffer.Reader, caIndex int, serial mtc.Serial) (*shardapi.IssuanceReply, error) {
+	for _, searched := range t.metadata.Streams {
 		if shardapi.GetCAIndex(searched.Epoch) != caIndex {
 			continue
 		}
@@ -171,7 +186,7 @@ func (s *State) FindIssuance(reader writebuffer.Reader, caIndex int, serial mtc.
 			return nil, err
 		}
 		if offset := uint64(serial - candidate.FirstSerial); offset < candidate.Count {
-			return s.ReadIssuanceReply(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
+			return t.ReadIssuanceReply(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
 		}
 	}
 	return &shardapi.IssuanceReply{}, nil
@@ -202,55 +217,30 @@ func (s Span) GetSerial(sequence uint64) mtc.Serial {
 	return s.FirstSerial + mtc.Serial(sequence-s.FirstSequence)
 }
 
-// recordCertified makes orders valid (I4). A command that does not start at the stream's
-// certified position is a duplicate.
-func (s *State) recordCertified(batch *writebuffer.Buffer, now time.Time, command *CertifiedCommand) error {
-	if command.HistoryProgress != nil {
-		return s.recordHistoryProgress(batch, command.HistoryProgress)
-	}
-	if command.SetsTime {
-		s.startLayout(command.Layout)
-		s.counters.SetTime(batch, now)
-		return s.setTime(batch, now, command.Era)
-	}
-	certified := s.findStream(command.Epoch)
-	if certified != nil && command.Comparison != nil {
-		return s.recordComparison(batch, certified, command.Comparison)
-	}
-	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {
-		return nil
-	}
-	for _, added := range command.Spans {
-		added.Time = now.Unix()
-		certified.Certified += added.Count
-		if command.ListsNullSequences {
-			certified.MarkedCount += added.Count
-		}
-		if err := s.putRecord(batch, makePositionKey(tableSpans, command.Epoch, certified.Certified-1), &added); err != nil {
-			return err
-		}
-	}
-	for _, id := range command.Rejected {
-		problem := newRejectedEntryProblem()
-		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
-			return err
-		}
-	}
-	return errors.Join(s.markNullEntries(batch, command.Epoch, command.NullSequences), s.auditOutcomes(batch, now, command), s.putMetadata(batch))
-}
-
-func newRejectedEntryProblem() *acme.Problem {
-	return acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or its key or the account's key was blocked meanwhile; place a new order")
-}
-
 // StartEpoch closes the open streams, because a sequencer may know later sequence numbers of them from entries that a
 // rollback lost.
 func (s *State) StartEpoch(batch *writebuffer.Buffer) error {
-	overrideCount := s.GetOpenStream(0).Epoch
+	overrideCount := s.Streams.GetOpen(0).Epoch
 	if overrideCount == shardapi.MaxOverrideCount {
 		return fmt.Errorf("the shard has reached its limit of %d overrides", shardapi.MaxOverrideCount)
 	}
 	s.metadata.Streams = append(s.metadata.Streams, Stream{Epoch: overrideCount + 1})
 	resetKeyCursors(batch)
-	return s.putMetadata(batch)
+	return s.metadata.put(batch)
+}
+
+// expireIssuances deletes the issuance records of epoch that were certified before cutoff.
+func expireIssuances(batch *writebuffer.Buffer, epoch uint16, cutoff int64) error {
+	var end uint64
+	err := scanSpans(batch, epoch, 0, func(oldest Span) bool {
+		if oldest.Time < cutoff {
+			end = oldest.FirstSequence + oldest.Count
+		}
+		return oldest.Time < cutoff
+	})
+	if err == nil {
+		batch.DeleteRange(makePositionKey(tableIssuances, epoch, 0), makePositionKey(tableIssuances, epoch, end))
+		batch.DeleteRange(makePositionKey(tableSpans, epoch, 0), makePositionKey(tableSpans, epoch, end))
+	}
+	return err
 }
