@@ -22,15 +22,15 @@ func TestKnownIssuesAreListed(t *testing.T) {
 		}
 		return err
 	}))
-	listed := regexp.MustCompile(`TestKnownIssue[A-Z]\w*`).FindAllString(readText(t, "../README.md"), -1)
+	listed := regexp.MustCompile(`TestKnownIssue[A-Z]\w*`).FindAllString(readText(t, "../docs/known-issues.md"), -1)
 	for _, name := range declared {
 		if !slices.Contains(listed, name) {
-			t.Errorf("README.md does not list %s", name)
+			t.Errorf("docs/known-issues.md does not list %s", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(declared, name) {
-			t.Errorf("README.md lists %s, which does not exist", name)
+			t.Errorf("docs/known-issues.md lists %s, which does not exist", name)
 		}
 	}
 }

@@ -9,14 +9,14 @@ import (
 // Severity bounds a number in the error of a known issue. Both ends are included.
 type Severity struct{ Min, Max float64 }
 
-// ExpectFailure ends a test of a known issue, whose name must start with TestKnownIssue and occur in README.md.
+// ExpectFailure ends a test of a known issue, whose name must start with TestKnownIssue and occur in docs/known-issues.md.
 // violation is the result of checking the promise. The test passes only if the regular expression pattern matches
 // its whole text, and each capture group has a number within the severity of the same index.
 // It therefore fails after a fix, for any other error, and if the bug becomes more or less severe.
 func ExpectFailure(t testing.TB, violation error, pattern string, severities ...Severity) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("expected the failure %q, but the promise holds: make this an ordinary test and update README.md", pattern)
+		t.Errorf("expected the failure %q, but the promise holds: make this an ordinary test and update docs/known-issues.md", pattern)
 		return
 	}
 	match := regexp.MustCompile("^(?:" + pattern + ")$").FindStringSubmatch(violation.Error())
