@@ -41,7 +41,7 @@ type accountRecord struct {
 }
 
 // recordingLoad sends every kind of write without a pause, and keeps the acknowledgments. Its clients repeat
-// each request until it has a final answer.
+// each request until it has a final response.
 type recordingLoad struct {
 	t          *testing.T
 	cluster    *testcluster.Cluster

@@ -138,7 +138,7 @@ func checkAccountUpdate(t *testing.T, s *acmeServer) {
 		{`{}`, "[mailto:c@example.test]"},
 		{`{"contact":[]}`, "[]"},
 	} {
-		// Both frontends hold the account under a lease, and must still show the update.
+		// Both frontends cache the account under a lease, and must still show the update.
 		for _, payload := range []any{step.payload, nil, nil} {
 			var object acme.Account
 			s.post(t, owner.signer, owner.url, payload).checkObjectStatus(t, acme.StatusValid).decode(t, http.StatusOK, &object)

@@ -300,7 +300,7 @@ func (s *acmeServer) pollUntil(t *testing.T, owner *account, url string, expecte
 	})
 }
 
-// failValidation makes order invalid by answering its first challenge without a DNS record.
+// failValidation makes order invalid by responding to its first challenge without a DNS record.
 func (s *acmeServer) failValidation(t *testing.T, owner *account, order *acmeclient.Order) {
 	t.Helper()
 	s.post(t, owner.signer, s.fetchChallenge(t, owner, order, acme.ChallengeDNS01).URL, "{}").decode(t, http.StatusOK, nil)

@@ -109,7 +109,7 @@ func (r *signedRequest) encode() jsontext.Value {
 	return testutil.Must(json.Marshal(members))
 }
 
-// postRequest repeats a request that admission control refused. Only after a fault does it repeat one that got another 503,
+// postRequest repeats a request that admission control rejected. Only after a fault does it repeat one that got another 503,
 // or badNonce for a fresh nonce.
 func (s *acmeServer) postRequest(ctx context.Context, by signer, url string, payload any, edits ...func(*signedRequest)) (*acmeResponse, error) {
 	for deadline := time.Now().Add(testcluster.Timeout); ; {

@@ -26,7 +26,7 @@ func (s *acmeServer) reloadFrontends(t *testing.T, edit func(*config.Cluster)) {
 	reloadNodes(t, s.Cluster, s.ListNames(config.RoleFrontend)...)
 }
 
-// checkLimited checks that each frontend refuses the request that post makes.
+// checkLimited checks that each frontend rejects the request that post makes.
 func (s *acmeServer) checkLimited(t *testing.T, kind quota.Kind, post func(*acmeServer) *acmeResponse) {
 	t.Helper()
 	for index := range s.transports {

@@ -190,7 +190,7 @@ func checkRevocationByAccount(t *testing.T, s *acmeServer) {
 	s.revoke(t, owner.signer, certificate, 0).checkProblem(t, 400, acme.AlreadyRevoked, "already")
 	s.waitUntilRevoked(t, certificate, reasonSuperseded)
 
-	// An account has not shown that it holds the key, so its report blocks nothing.
+	// An account has not shown that it has the key, so its report blocks nothing.
 	s.revoke(t, owner.signer, certificate, reasonKeyCompromise).decode(t, http.StatusOK, nil)
 	s.waitUntilRevoked(t, certificate, reasonKeyCompromise)
 	testutil.RequireNoError(t, finalizeWithKey(t.Context(), owner.Subscriber, certificate.Key))

@@ -20,7 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// slowSite answers http-01 for owner, but only after release is closed.
+// slowSite responds to http-01 for owner, but only after release is closed.
 type slowSite struct {
 	requested, release chan struct{}
 }

@@ -45,7 +45,7 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	select {
 	case early := <-outcomes:
 		t.Fatalf("with 3 mirrors stopped, the order ended with the error %v; expected it to wait", early.err)
-	case <-time.After(8 * time.Second): // Longer than a frontend holds a request.
+	case <-time.After(8 * time.Second): // Longer than a frontend delays a request.
 	}
 	published, err := testcluster.FetchCheckpoint(t.Context(), cluster.LogURL)
 	testutil.RequireNoError(t, err)
@@ -65,7 +65,7 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }
 
-// checkOneEntryPerCertificate checks that all copies of the log hold exactly the entries of certificates.
+// checkOneEntryPerCertificate checks that all copies of the log contain exactly the entries of certificates.
 func checkOneEntryPerCertificate(t *testing.T, cluster *testcluster.Cluster, certificates []*testcluster.Certificate) {
 	t.Helper()
 	if size := cluster.WaitUntilLogged(certificates).Size; size != uint64(len(certificates)) {

@@ -22,7 +22,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// bucketFault answers a request in place of the bucket. outage ends with the fault.
+// bucketFault responds to a request in place of the bucket. outage ends with the fault.
 type bucketFault func(w http.ResponseWriter, outage context.Context)
 
 // bucketGateway forwards requests to a bucket, unless it has a fault.
@@ -102,7 +102,7 @@ func waitForCertificates(t *testing.T, cluster *testcluster.Cluster, certificate
 
 func TestEveryNodeRecoversFromCrashesWhileTheBucketFails(t *testing.T) {
 	t.Parallel()
-	// Each segment is one tile. About 60 are past retention, one more gets there every 4 s, and 1 MiB holds about 40.
+	// Each segment is one tile. About 60 are past retention, one more gets there every 4 s, and 1 MiB contains about 40.
 	const segmentCount, maxLocalCount = 200, 60
 	testcluster.BuildProgram(t, "mtca") // skips a short test before the server starts
 	server := s3test.Start(t)

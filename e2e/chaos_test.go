@@ -84,8 +84,8 @@ func TestCheckVerifiesRecordedLandmarkCertificates(t *testing.T) {
 			recordCount++
 		}
 	}
-	hasPassed := slices.ContainsFunc(result.Promises, func(verdict check.Result) bool {
-		return verdict.Promise == check.Certificates && verdict.Outcome == check.Passed
+	hasPassed := slices.ContainsFunc(result.Promises, func(checkResult check.Result) bool {
+		return checkResult.Promise == check.Certificates && checkResult.Outcome == check.Passed
 	})
 	if recordCount == 0 || !hasPassed {
 		t.Errorf("the history has %d landmark-relative certificates, expected some, and the verdicts %+v", recordCount, result.Promises)
@@ -126,7 +126,7 @@ func TestChaosScenarios(t *testing.T) {
 }
 
 // The other scenarios run at 50 orders/s, where a fault finds few requests in progress and no queue. This one takes the whole
-// machine, at about half of its capacity. On a slower machine orders are late or refused, which it accepts.
+// machine, at about half of its capacity. On a slower machine orders are late or rejected, which it accepts.
 func TestLeaderFaultsUnderHeavyLoad(t *testing.T) {
 	const ratePerCore, maxRate = 150, 2400
 	rate := min(ratePerCore*runtime.GOMAXPROCS(0), maxRate)
@@ -144,14 +144,14 @@ func TestOverloadScenarios(t *testing.T) {
 				t.Parallel()
 				cpu = cpus[index*coresPerTest]
 			}
-			// Without a refusal, the generator's own bound would have kept the overload from the server.
-			// The orders of a warm-up, which do not count, could hold that bound for the whole run.
-			maxInFlight, refusal := "4000", load.OutcomeRejected
+			// Without a rejection, the generator's own bound would have kept the overload from the server.
+			// The orders of a warm-up, which do not count, could occupy that bound for the whole run.
+			maxInFlight, rejection := "4000", load.OutcomeRejected
 			if name == "overload-connections" { // It must fill the queue of handshakes.
-				maxInFlight, refusal = "12000", load.OutcomeConnection
+				maxInFlight, rejection = "12000", load.OutcomeConnection
 			}
 			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight", maxInFlight, noWarmUpFlag).Load
-			rejectedCount := report.Orders.Outcomes[refusal] + report.Flood.Outcomes[refusal]
+			rejectedCount := report.Orders.Outcomes[rejection] + report.Flood.Outcomes[rejection]
 			t.Logf("outcomes %v, of the flood %v; first errors: %q", report.Orders.Outcomes, report.Flood.Outcomes, report.Examples)
 			if rejectedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
 				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", rejectedCount, report.Traffic.MissingRetryAfter)

@@ -20,7 +20,7 @@ func TestCheckStorageFindsCorruptionToEveryKindOfFile(t *testing.T) {
 	names := cluster.ListNames(config.RoleSequencer, config.RoleShard, config.RoleReader, config.RoleMirror)
 	cluster.KillNodes(names...)
 	for _, name := range names {
-		requireStorageCheck(t, cluster, name, true, "No damage") // A crash is no damage.
+		requireStorageCheck(t, cluster, name, true, "No damage") // A crash is no corruption.
 	}
 	cluster.StartNodes(names...)
 	load.WaitForProgress()

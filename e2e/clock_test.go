@@ -46,7 +46,7 @@ func TestNodeWithAWrongClockRejectsOnlyWhatDependsOnTheTime(t *testing.T) {
 			{"reader-1", r.Endpoints.LogURL + "/landmarks", r.Endpoints.LogURL + "/checkpoint", http.StatusOK, http.DefaultClient},
 		} {
 			fault := r.injectFault("clock+48h", test.node)
-			testutil.RequireNoError(t, checkStatus(test.client, test.rejectedURL, http.StatusServiceUnavailable)) // The first request after the step is refused.
+			testutil.RequireNoError(t, checkStatus(test.client, test.rejectedURL, http.StatusServiceUnavailable)) // The first request after the step is rejected.
 			testutil.RequireNoError(t, checkStatus(test.client, test.servedURL, http.StatusOK))
 			r.waitForReason(fault.Nodes, "48h0m0s ahead")
 			if test.node == "reader-1" { // It has no vote on a mirror's clock.

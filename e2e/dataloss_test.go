@@ -27,7 +27,7 @@ func TestShardThatLostItsDisksAndItsArchiveWaitsForOperator(t *testing.T) {
 	acceptDataLoss(t, cluster, replicas...)
 	cluster.WaitUntilReady()
 
-	// The survivor lacks acknowledged orders.
+	// The survivor is missing acknowledged orders.
 	cluster.KillNodes(replicas[0])
 	cluster.WaitForLeader("shard-1")
 	certificates = append(certificates, obtainCertificate(t, cluster.NewSubscriber(t), "before-the-loss.test"))

@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// isolationFlags holds the arguments of unshare that testdata/run-in-network.sh needs.
+// isolationFlags contains the arguments of unshare that testdata/run-in-network.sh needs.
 var isolationFlags = []string{"--map-root-user", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"}
 
 func TestDeploymentPage(t *testing.T) {
@@ -30,7 +30,7 @@ func TestDeploymentPage(t *testing.T) {
 }
 
 // prepareDeployment returns a directory with the layout of an unpacked release archive, and the sh blocks of
-// docs/operation/deployment.md. The directory also holds the network's root zone, which includes records.
+// docs/operation/deployment.md. The directory also contains the network's root zone, which includes records.
 func prepareDeployment(t *testing.T, records ...string) (archive string, blocks []string) {
 	for _, program := range []string{"ip", "nsenter", "unbound"} {
 		testutil.RequireProgram(t, program)

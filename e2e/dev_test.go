@@ -62,7 +62,7 @@ func TestDevDescribesItsNodes(t *testing.T) {
 	}
 }
 
-// waitUntilNodesExit waits until no node of cluster answers.
+// waitUntilNodesExit waits until no node of cluster responds.
 func waitUntilNodesExit(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {

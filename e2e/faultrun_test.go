@@ -66,9 +66,9 @@ func requireEveryPromise(t *testing.T, result *chaos.Result) {
 func requireAudit(t *testing.T, result *chaos.Result) {
 	t.Helper()
 	for _, promise := range []check.Promise{check.NoFork, check.MirrorOrder, check.CopiesAgree, check.Certificates, check.Logged, check.Stored} {
-		verdict := result.Promises[slices.IndexFunc(result.Promises, func(verdict check.Result) bool { return verdict.Promise == promise })]
-		if verdict.Outcome != check.Passed {
-			t.Errorf("%s: %s, with %s\n%s", verdict.Description, verdict.Outcome, verdict.FormatCounts(), strings.Join(verdict.Examples, "\n"))
+		checkResult := result.Promises[slices.IndexFunc(result.Promises, func(checkResult check.Result) bool { return checkResult.Promise == promise })]
+		if checkResult.Outcome != check.Passed {
+			t.Errorf("%s: %s, with %s\n%s", checkResult.Description, checkResult.Outcome, checkResult.FormatCounts(), strings.Join(checkResult.Examples, "\n"))
 		}
 	}
 	if result.Incomplete != "" || result.Load.WrongResponses > 0 {

@@ -36,7 +36,7 @@ const (
 	fixtureStoreDirectory = "sealed-store"
 )
 
-// fixtureContents is what clients received from the cluster. URLs lack their origin, whose port varies.
+// fixtureContents is what clients received from the cluster. URLs omit their origin, whose port varies.
 type fixtureContents struct {
 	Checkpoint mtc.Checkpoint
 	// FlushedRoot is the root at the last graceful stop. A sequencer replica has the later entries in its Raft log.
@@ -173,11 +173,11 @@ func checkSealedStore(t *testing.T, directory string, expectedRoot mtc.Hash) {
 	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory})
 	testutil.RequireNoError(t, err)
 	defer store.Close()
-	damaged, checkErr := store.Check(t.Context(), func(uint64) {})
+	corrupted, checkErr := store.Check(t.Context(), func(uint64) {})
 	entries, readErr := store.ReadEntries(0, store.Size())
 	testutil.RequireNoError(t, errors.Join(checkErr, readErr))
-	if root := mtc.HashLeaves(tilestore.HashEntries(entries)); root != expectedRoot || len(damaged) > 0 {
-		t.Errorf("the sealed store has root %v and the damaged segments %v, expected root %v", root, damaged, expectedRoot)
+	if root := mtc.HashLeaves(tilestore.HashEntries(entries)); root != expectedRoot || len(corrupted) > 0 {
+		t.Errorf("the sealed store has root %v and the damaged segments %v, expected root %v", root, corrupted, expectedRoot)
 	}
 }
 

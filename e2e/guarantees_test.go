@@ -16,9 +16,9 @@ func TestGuaranteesPageNamesExistingTestsAndEveryCheck(t *testing.T) {
 			t.Errorf("docs/concepts/guarantees.md names %s, which does not exist", name)
 		}
 	}
-	for _, verdict := range new(check.Summary).Evaluate(false) {
-		if !strings.Contains(page, "`"+string(verdict.Promise)+"`") {
-			t.Errorf("docs/concepts/guarantees.md does not describe the check %s", verdict.Promise)
+	for _, checkResult := range new(check.Summary).Evaluate(false) {
+		if !strings.Contains(page, "`"+string(checkResult.Promise)+"`") {
+			t.Errorf("docs/concepts/guarantees.md does not describe the check %s", checkResult.Promise)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 		backup := r.injectFault("old-disk", "wal-archive", "sequencer", "shard", "reader", "frontend")
 		r.waitForEntriesBeyondBackup(100)
 		origin = testutil.Must(testcluster.FetchCheckpoint(t.Context(), r.Endpoints.LogURL)).Origin
-		// After a failure, an uploader waits for the answer to add-checkpoint before it sends entries.
+		// After a failure, an uploader waits for the response to add-checkpoint before it sends entries.
 		sequencers, kill := r.listGroup("sequencer"), r.injectFault("kill", "mirror")
 		r.waitForReason(sequencers, "have cosigned size")
 		block := r.injectFault("block-outbound", "mirror")
@@ -66,7 +66,7 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 		r.waitForReason(sequencers, "rollback detected")
 		program, configFile := testcluster.BuildProgram(t, "mtca"), sequencers[0].ConfigFile
 		logURL := strings.TrimSuffix(r.Endpoints.LogURL, "1") + "2"
-		testutil.WaitUntil(t, testcluster.Timeout, func() error { // until every mirror answers
+		testutil.WaitUntil(t, testcluster.Timeout, func() error { // until every mirror responds
 			output, err := exec.CommandContext(t.Context(), program, "admin", "recover", "--yes", "--config", configFile).CombinedOutput()
 			if err != nil {
 				return fmt.Errorf("%w: %s", err, output)
@@ -90,9 +90,9 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 	if lostSize > 0 {
 		// The checker cannot compare that checkpoint with the final log, which ends before it, so each of its uploads is one violation.
 		uploadCount := requireOneRoot(t, filepath.Join(config.Directory, chaos.HistoryDirectory), origin, lostSize)
-		for i, verdict := range result.Promises {
-			if verdict.Promise == check.NoFork && verdict.Violations == uploadCount &&
-				strings.Contains(verdict.Examples[0], "is not a subtree of the final log") {
+		for i, checkResult := range result.Promises {
+			if checkResult.Promise == check.NoFork && checkResult.Violations == uploadCount &&
+				strings.Contains(checkResult.Examples[0], "is not a subtree of the final log") {
 				result.Promises[i].Outcome = check.Passed
 			}
 		}
@@ -215,7 +215,7 @@ func TestIncidentMirrorsMissRequestsAndResponses(t *testing.T) {
 		for range 10 {
 			r.waitForEntries(1)
 		}
-		time.Sleep(16 * time.Second) // The network only holds bytes; they are lost once the CA gives up, after 15 s.
+		time.Sleep(16 * time.Second) // The network only delays bytes; they are lost once the CA gives up, after 15 s.
 		r.repairFaults(requests, responses)
 		stopped := r.injectFault("kill", "mirror-3", "mirror-4")
 		r.waitForEntries(200)
@@ -283,7 +283,7 @@ func TestIncidentErasedReplicaAndLaggingReplica(t *testing.T) {
 	}))
 }
 
-// etcd: a node that still considered itself the leader answered reads with outdated state.
+// etcd: a node that still considered itself the leader served reads with outdated state.
 func TestIncidentFormerLeaderAfterDeactivation(t *testing.T) {
 	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {

@@ -58,15 +58,15 @@ func startOtherOperatorsMirror(t *testing.T, cluster *testcluster.Cluster, id st
 
 // listFaultyMirrors returns mirrors that refuse connections, never respond, fail, and claim a checkpoint beyond the log.
 func listFaultyMirrors(t *testing.T, key config.PublicKey) (entries []listEntry) {
-	silent := testutil.Must(net.Listen("tcp", testutil.ReserveAddress(t).String()))
+	unresponsive := testutil.Must(net.Listen("tcp", testutil.ReserveAddress(t).String()))
 	failing := httptest.NewServer(http.NotFoundHandler())
 	ahead := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/x.tlog.size")
 		w.WriteHeader(http.StatusConflict)
 		fmt.Fprintln(w, 1_000_000_000)
 	}))
-	t.Cleanup(func() { silent.Close(); failing.Close(); ahead.Close() })
-	for index, url := range []string{"http://" + testutil.ReserveAddress(t).String(), "http://" + silent.Addr().String(), failing.URL, ahead.URL} {
+	t.Cleanup(func() { unresponsive.Close(); failing.Close(); ahead.Close() })
+	for index, url := range []string{"http://" + testutil.ReserveAddress(t).String(), "http://" + unresponsive.Addr().String(), failing.URL, ahead.URL} {
 		entries = append(entries, listEntry{fmt.Sprint("32473.8.", index), url, "USABLE", "Other", key})
 	}
 	return entries

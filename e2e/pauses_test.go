@@ -19,7 +19,7 @@ import (
 
 const pauseAtOnceSettings = "[validation]\npause_after_days = 1\n"
 
-// pauseName fails validations of name until it is paused, and returns the link of the refusal.
+// pauseName fails validations of name until it is paused, and returns the link of the rejection.
 func pauseName(t *testing.T, owner *account, name string) (link string) {
 	solver := owner.Solver
 	defer func() { owner.Solver = solver }()

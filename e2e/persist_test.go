@@ -40,7 +40,7 @@ func (s *acmeServer) newPersistAccount(t *testing.T, domain, parameters string) 
 	return owner
 }
 
-// ancestorSolver selects a record that exists, at the domain that it holds.
+// ancestorSolver selects a record that exists, at the domain that it owns.
 type ancestorSolver string
 
 func (ancestorSolver) Present(context.Context, acmezacme.Challenge) error { return nil }

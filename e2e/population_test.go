@@ -178,7 +178,7 @@ func (d *stateDescriber) describeCluster(t *testing.T, cluster *testcluster.Clus
 // issueSites obtains the certificates of population through ACME, one in each round.
 func issueSites(t *testing.T, cluster *testcluster.Cluster, population *load.Population, issued, populated *stateDescriber) {
 	keys, subscribers := testkey.NewFactory(), map[uint32]*testcluster.Subscriber{}
-	// One listener serves all names: a process that a parallel test forks holds a closed listener's port until its exec.
+	// One listener serves all names: a process that a parallel test forks keeps a closed listener's port until its exec.
 	webroot := acmeclient.WebrootSolver{Directory: t.TempDir()}
 	server := &http.Server{Handler: http.FileServer(http.Dir(webroot.Directory)), ReadTimeout: time.Minute}
 	listener := testutil.Must(net.Listen("tcp", fmt.Sprint("127.0.0.1:", cluster.HTTP01Port)))

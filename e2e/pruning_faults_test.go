@@ -62,7 +62,7 @@ func (c *pruningCluster) setPruningLimit(name string, segmentCount uint64) {
 	testutil.RequireNoError(c.t, os.WriteFile(path, text, 0o600))
 }
 
-// ageCopies restarts each node with a copy of the log that it has held for the retention period.
+// ageCopies restarts each node with a copy of the log that it has stored for the retention period.
 func (c *pruningCluster) ageCopies(names []string) {
 	for _, name := range names {
 		c.StopNodes(name)

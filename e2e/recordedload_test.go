@@ -45,8 +45,8 @@ func startRecordedLoad(t *testing.T, cluster *testcluster.Cluster, workloadFlags
 		input := check.Config{History: directory, Trust: cluster.TrustConfig, Timeout: testcluster.Timeout, FurtherReaders: furtherReaders}
 		input.Readers, input.Mirrors = cluster.ListLogServers()
 		summary := testutil.Must(check.Run(t.Context(), input))
-		verdicts := slices.DeleteFunc(summary.Evaluate(false), func(verdict check.Result) bool { return verdict.Promise == check.Latency })
-		testutil.RequireNoError(t, errors.Join(check.WriteResults(t.Output(), verdicts), check.JoinFailures(verdicts)))
+		checkResults := slices.DeleteFunc(summary.Evaluate(false), func(checkResult check.Result) bool { return checkResult.Promise == check.Latency })
+		testutil.RequireNoError(t, errors.Join(check.WriteResults(t.Output(), checkResults), check.JoinFailures(checkResults)))
 		return summary
 	}
 }

@@ -22,7 +22,7 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// limitingTransport answers the request after an alreadyReplaced with status 429, and the next one for renewal information with 503.
+// limitingTransport responds to the request after an alreadyReplaced with status 429, and the next one for renewal information with 503.
 type limitingTransport struct {
 	acmeclient.Transport
 	rejectedPath     string // gets status 400, unless it is empty
@@ -123,7 +123,7 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 	checkEqual(t, "refusals after a killed and a failed run", transport.rejectionCount, 9)
 
-	// The server refuses "replaces" if that run had another account.
+	// The server rejects "replaces" if that run had another account.
 	otherAccount := settings
 	otherAccount.AccountKeyPath += ".other"
 	runWithoutSavingOrder(otherAccount)

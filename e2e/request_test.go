@@ -80,8 +80,8 @@ func TestRequestCommand(t *testing.T) {
 			keyPath, certificatePath := filepath.Join(out, certrequest.KeyFile), filepath.Join(out, certrequest.StandaloneFile)
 			request := []string{"request", "--endpoints", endpoints, "--out", out, "--key-type", keyType, keyType + ".test"}
 			cluster.RunCommand(request...)
-			refusal, _ := exec.Command(cluster.Program, "revoke", "--endpoints", endpoints, "--key", out+"/account-key.pem", certificatePath).CombinedOutput()
-			checkEqual(t, string(refusal)+" names the wrong key", strings.Contains(string(refusal), "account-key.pem is not the key of"), true)
+			rejection, _ := exec.Command(cluster.Program, "revoke", "--endpoints", endpoints, "--key", out+"/account-key.pem", certificatePath).CombinedOutput()
+			checkEqual(t, string(rejection)+" names the wrong key", strings.Contains(string(rejection), "account-key.pem is not the key of"), true)
 			for _, expected := range []string{"Revoked", "already revoked"} {
 				output := cluster.RunCommand("revoke", "--endpoints", endpoints, "--key", keyPath, "--reason", "keyCompromise", certificatePath)
 				checkEqual(t, output+" contains "+expected, strings.Contains(output, expected), true)

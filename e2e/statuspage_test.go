@@ -36,7 +36,7 @@ func openBrowserTab(t *testing.T, chromium, url string) browserTab {
 	go func() {
 		defer close(done)
 		for message, err := range messages {
-			// The test causes refused requests. Any other message is an exception or a violation of the page's policy.
+			// The test causes rejected requests. Any other message is an exception or a violation of the page's policy.
 			if err == nil && (message.Source != "network" || !strings.Contains(message.URL, "/api/")) {
 				t.Errorf("browser console: %v", message)
 			}
@@ -120,9 +120,9 @@ func checkLookups(t *testing.T, tab browserTab, cluster *testcluster.Cluster, is
 		for _, hash := range slices.Backward(proof) {
 			expected = append(expected, hash.String())
 		}
-		drawn := tab.evaluateScript(`[...document.querySelectorAll("figure:first-child .sibling title")].map(e => e.textContent.split(" ").pop())`)
-		if drawn != strings.Join(expected, ",") {
-			t.Errorf("the drawing has the proof %s, expected %s", drawn, expected)
+		sampled := tab.evaluateScript(`[...document.querySelectorAll("figure:first-child .sibling title")].map(e => e.textContent.split(" ").pop())`)
+		if sampled != strings.Join(expected, ",") {
+			t.Errorf("the drawing has the proof %s, expected %s", sampled, expected)
 		}
 	}
 

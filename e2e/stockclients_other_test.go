@@ -43,7 +43,7 @@ func TestOtherStockClientsObtainAndRenew(t *testing.T) {
 }
 
 // Go's ACME client polled an empty URL after a finalize response without Location. Each client here gets "processing",
-// because the mirrors answer only 5 s after its entry is sealed.
+// because the mirrors respond only 5 s after its entry is sealed.
 func TestStockClientsWaitForSlowMirrors(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)

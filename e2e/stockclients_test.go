@@ -180,7 +180,7 @@ func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.C
 	}
 }
 
-// acmezSolver answers challenges of both types. It serves http-01 from a directory, because acmez presents all
+// acmezSolver responds to challenges of both types. It serves http-01 from a directory, because acmez presents all
 // challenges of an order at once.
 type acmezSolver struct {
 	control testdns.ControlClient

@@ -117,23 +117,23 @@ func TestPrunedLogSurvivesEmptyAndCorruptDisks(t *testing.T) {
 	}
 	requireStorageCheck(t, cluster, "reader-1", false, "locked")
 
-	emptied, damaged := []string{"sequencer-1", "reader-1", "mirror-1"}, []string{"reader-2", "mirror-2"}
-	cluster.StopNodes(append(emptied, damaged...)...)
+	emptied, corrupted := []string{"sequencer-1", "reader-1", "mirror-1"}, []string{"reader-2", "mirror-2"}
+	cluster.StopNodes(append(emptied, corrupted...)...)
 	for _, name := range emptied {
 		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
 	}
-	for _, name := range damaged { // in the last bundle of the first segment
+	for _, name := range corrupted { // in the last bundle of the first segment
 		corruptFile(t, listFilesWithSuffix(t, cluster.GetNode(name).DataDirectory, ".seg")[0], func(size int) int { return size - 100 })
 		requireStorageCheck(t, cluster, name, false, "segment 3: the block at offset")
 	}
-	cluster.StartNodes(append(emptied, damaged...)...)
+	cluster.StartNodes(append(emptied, corrupted...)...)
 	waitForEntry(t, cluster, minimumIndex+segmentSize-1)
 	waitForEntry(t, cluster, obtainCertificate(t, subscriber, "second.test").Serial.Index())
 	waitForPruning(t, cluster, minimumIndex-1)
 	cluster.WaitUntilReady()
 
 	cluster.StopNodes(cluster.ListNames()...)
-	for _, name := range append(emptied, damaged...) {
+	for _, name := range append(emptied, corrupted...) {
 		requireStorageCheck(t, cluster, name, true, fmt.Sprintf("entries [%d, %d)", minimumIndex, size+2))
 	}
 	requireStorageCheck(t, cluster, "shard-1-1", true, "No damage")
@@ -214,7 +214,7 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 
 	cluster.StopNodes("reader-1")
 	testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
-	requireStorageCheck(t, cluster, "reader-1", true, fmt.Sprintf("entries [%d, ", segmentSize)) // What was pruned since is no damage.
+	requireStorageCheck(t, cluster, "reader-1", true, fmt.Sprintf("entries [%d, ", segmentSize)) // What was pruned since is no corruption.
 	testutil.RequireNoError(t, server.Process.Kill())
 	requireStorageCheck(t, cluster, "reader-1", false, "the check is incomplete")
 }

@@ -56,7 +56,7 @@ func TestSimulatedClientsSendAsManyRequestsAsRealOnes(t *testing.T) {
 		if report.Orders.CountMisses() > 0 {
 			t.Fatalf("%s: outcomes are %v; first errors: %q", flags, report.Orders.Outcomes, report.Examples)
 		}
-		// A response that takes longer than the server holds it adds polls.
+		// A response that takes longer than the server delays it adds polls.
 		isPrompt := report.Summary.Max != nil && *report.Summary.Max < 4
 		if actual := (countRequests() - before) / float64(report.Orders.Outcomes[load.OutcomeIssued]); !(actual >= expected) || isPrompt && actual != expected {
 			t.Errorf("%s: %v requests per order, expected %v", flags, actual, expected)

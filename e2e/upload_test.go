@@ -88,8 +88,8 @@ func TestIncidentUploadEncoding(t *testing.T) {
 		addCheckpoint(pendingSize, http.StatusOK)
 
 		uploadURL := mirrorURLs[mirror.Node] + "/add-entries"
-		damaged := encodeAddEntries(t, fetcher, checkpoint, oldSize, func(entry []byte) { entry[len(entry)-1] ^= 1 })
-		postToMirror(t, uploadURL, damaged, http.StatusUnprocessableEntity)
+		corrupted := encodeAddEntries(t, fetcher, checkpoint, oldSize, func(entry []byte) { entry[len(entry)-1] ^= 1 })
+		postToMirror(t, uploadURL, corrupted, http.StatusUnprocessableEntity)
 		cosignature := postToMirror(t, uploadURL, encodeAddEntries(t, fetcher, checkpoint, oldSize, func([]byte) {}), http.StatusOK)
 
 		key := testutil.Must(x509.ParsePKIXPublicKey(testutil.Must(verify.LoadTrust(r.Endpoints.TrustConfig)).Cosigners[0].PublicKey))

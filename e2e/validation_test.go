@@ -33,7 +33,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// findProblem returns the problem of a refused request or of an invalid authorization or order.
+// findProblem returns the problem of a rejected request or of an invalid authorization or order.
 func findProblem(err error) *acme.Problem {
 	if invalid, ok := errors.AsType[*acmeclient.InvalidError](err); ok {
 		return invalid.Problem
@@ -76,7 +76,7 @@ func TestCAAIsCheckedAgainForEveryReusedAuthorization(t *testing.T) {
 	checkRejection(t, err, acme.CAA, "accounturi")
 }
 
-// alpnSolver answers tls-alpn-01 with one TLS version and one extension OID.
+// alpnSolver responds to tls-alpn-01 with one TLS version and one extension OID.
 type alpnSolver struct {
 	address string
 	key     crypto.Signer
@@ -166,7 +166,7 @@ func TestWeakBlockedAndCompromisedKeysAreRejected(t *testing.T) {
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{revoked, obtainCertificate(t, subscriber, "key.test")})
 }
 
-// accountDNSSolver answers dns-account-01 at the name that acmez derives.
+// accountDNSSolver responds to dns-account-01 at the name that acmez derives.
 type accountDNSSolver struct {
 	control    testdns.ControlClient
 	accountURL string

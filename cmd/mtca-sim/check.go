@@ -36,12 +36,12 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verdicts := summary.Evaluate(c.Complete)
+	checkResults := summary.Evaluate(c.Complete)
 	report := struct {
 		*check.Summary
 		Results []check.Result `json:"verdicts"`
-	}{summary, verdicts}
-	return errors.Join(check.WriteResults(os.Stdout, verdicts), (&reportFlags{JSON: c.JSON}).writeJSON(report), check.JoinFailures(verdicts))
+	}{summary, checkResults}
+	return errors.Join(check.WriteResults(os.Stdout, checkResults), (&reportFlags{JSON: c.JSON}).writeJSON(report), check.JoinFailures(checkResults))
 }
 
 func (c *checkCommand) computeSummary(ctx context.Context) (*check.Summary, error) {

@@ -68,7 +68,7 @@ func (c *loadCommand) startObserver() (*observerProcess, error) {
 
 // stop ends the process, and adds its orders to report unless that is nil.
 func (o *observerProcess) stop(report *load.Report) error {
-	// Its exit code is 1 after a wrong answer too, so only a missing report is an error.
+	// Its exit code is 1 after a wrong response too, so only a missing report is an error.
 	o.process.Signal(syscall.SIGINT)
 	<-o.process.Exited
 	observed, err := load.ReadReport(filepath.Join(o.directory, observerReportFile))

@@ -25,7 +25,7 @@ func (f *reportFlags) writeJSON(report any) error {
 	return os.WriteFile(f.JSON, append(encoded, '\n'), 0o644)
 }
 
-// writeReport returns an error if the report shows a wrong answer or no certificate.
+// writeReport returns an error if the report shows a wrong response or no certificate.
 func (f *reportFlags) writeReport(report *load.Report) error {
 	err := errors.Join(report.WriteText(os.Stdout), f.writeJSON(report))
 	if report.WrongResponses > 0 {

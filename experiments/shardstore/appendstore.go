@@ -1,4 +1,4 @@
-// Package shardstore holds the store that lost against a shard's write buffer, and compares both with Pebble's memtable.
+// Package shardstore contains the store that lost against a shard's write buffer, and compares both with Pebble's memtable.
 // See journal/shard-store.md.
 package shardstore
 

@@ -13,7 +13,7 @@ import (
 // AllowLostNonces precedes a step that may close the connections between frontends.
 func (c *Cluster) AllowLostNonces() { c.allowsLostNonces.Store(true) }
 
-// nonceCheckingTransport fails the test if a cluster without a fault answers badNonce, which the client repeats silently.
+// nonceCheckingTransport fails the test if a cluster without a fault returns badNonce, which the client repeats silently.
 type nonceCheckingTransport struct {
 	acmeclient.Transport
 	cluster *Cluster

@@ -76,7 +76,7 @@ func (c *Cluster) NewVerifier(t testing.TB) *verify.Verifier {
 	return verifier
 }
 
-// Subscriber is a registered account that answers dns-01. It makes one request at a time. Like most stock clients, it
+// Subscriber is a registered account that responds to dns-01. It makes one request at a time. Like most stock clients, it
 // gives up at the first 503, unless Client.Retry is set.
 type Subscriber struct {
 	Client  *acmeclient.Client
@@ -144,7 +144,7 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 	return s
 }
 
-// RetryOverloadRejections repeats send up to 4 times, a second apart, if admission control refuses it, as it may on a busy machine.
+// RetryOverloadRejections repeats send up to 4 times, a second apart, if admission control rejects it, as it may on a busy machine.
 func RetryOverloadRejections(send func() error) error {
 	err := send()
 	for retryCount := 0; retryCount < 4 && err != nil && strings.Contains(err.Error(), "the service is overloaded"); retryCount++ {

@@ -199,7 +199,7 @@ func (c *Cluster) StartNodes(names ...string) {
 	c.applyToNodes(names, c.Child.StartNode)
 }
 
-// GetStatus returns the status of the node called name, which is not ready if the node does not answer.
+// GetStatus returns the status of the node called name, which is not ready if the node does not respond.
 func (c *Cluster) GetStatus(name string) nodeapi.Status {
 	c.t.Helper()
 	return devcluster.CollectStatuses(c.t.Context(), []devcluster.Node{c.GetNode(name)})[0]

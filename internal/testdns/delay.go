@@ -65,7 +65,7 @@ func sendResponses(conn *ipv4.PacketConn, responses []ipv4.Message) {
 	}
 }
 
-// routeQuery returns the server that answers query, or else the zero value and the delay of this server's response.
+// routeQuery returns the server that responds to query, or else the zero value and the delay of this server's response.
 func (s *Server) routeQuery(nameBuffer, query []byte) (netip.AddrPort, time.Duration) {
 	if s.config.FindAuthority == nil && s.config.SelectDelay == nil {
 		return netip.AddrPort{}, 0

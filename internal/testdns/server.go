@@ -1,5 +1,5 @@
 // Package testdns is the DNS server of development clusters, tests and load tests. It acts as a
-// recursive resolver for names under .test and refuses all others. Every name has a default address,
+// recursive resolver for names under .test and rejects all others. Every name has a default address,
 // and records can be changed through Go methods or over HTTP.
 package testdns
 
@@ -31,7 +31,7 @@ const (
 	listenAttemptCount = 20
 )
 
-// Config holds the settings of a Server. The zero value serves on a free loopback port.
+// Config contains the settings of a Server. The zero value serves on a free loopback port.
 type Config struct {
 	// Address is the HOST:PORT for UDP and TCP. The default is 127.0.0.1:0.
 	Address string
@@ -45,7 +45,7 @@ type Config struct {
 	ResolveText func(name []byte) string
 	// FindAuthority, if set, returns the server to which queries for a name are forwarded, or the zero value.
 	FindAuthority func(name []byte) netip.AddrPort
-	// SelectDelay, if set, returns the time for which one response for a name is held, up to MaxDelay.
+	// SelectDelay, if set, returns the time for which one response for a name is delayed, up to MaxDelay.
 	SelectDelay func(name []byte) time.Duration
 	// SocketCount is the number of UDP sockets, each served by one goroutine. The default is 1.
 	SocketCount int

@@ -10,7 +10,7 @@ import (
 	"github.com/miekg/dns"
 )
 
-// maxRecordCount bounds the records that a server holds.
+// maxRecordCount bounds the records that a server stores.
 const maxRecordCount = 4 << 20
 
 // record is a resource record without its owner name.
@@ -20,7 +20,7 @@ type record struct {
 	target     string // the canonical name, if recordType is CNAME
 }
 
-// zone holds the records that were set. Names are in lower case and have no final dot.
+// zone contains the records that were set. Names are in lower case and have no final dot.
 type zone struct {
 	mutex         sync.RWMutex
 	records       map[string][]record // slices are never modified once stored

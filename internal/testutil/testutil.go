@@ -1,4 +1,4 @@
-// Package testutil holds helpers that the tests of several packages share.
+// Package testutil contains helpers that the tests of several packages share.
 package testutil
 
 import (

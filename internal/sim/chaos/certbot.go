@@ -20,7 +20,7 @@ import (
 const (
 	// certbotFault is no fault: it runs the installed certbot once, beside the other faults of its step.
 	certbotFault = "certbot"
-	// certbotAddress is where certbot answers its challenge. The load generator has the same port of 127.0.0.1.
+	// certbotAddress is where certbot responds to its challenge. The load generator has the same port of 127.0.0.1.
 	certbotAddress = "127.0.0.3"
 	// certbotTimeout exceeds the 90 s for which certbot polls an order.
 	certbotTimeout = 3 * time.Minute

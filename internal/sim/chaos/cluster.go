@@ -24,7 +24,7 @@ import (
 // cluster is an "mtca dev" cluster whose nodes reach each other only through network.
 type cluster struct {
 	*devcluster.Child
-	// nodes holds the nodes with the commands and data directories of their rewritten configuration.
+	// nodes contains the nodes with the commands and data directories of their rewritten configuration.
 	nodes   []devcluster.Node
 	network *network
 	volumes map[string]*volume // by node name

@@ -46,14 +46,14 @@ func (s Scenario) Evaluate(result *Result, withPerformance bool) (err error) {
 		if criterion.performance && !withPerformance {
 			continue
 		}
-		verdict := CriterionResult{Criterion: criterion.name, Performance: criterion.performance}
-		if verdict.Passed, verdict.Measured = criterion.evaluate(result); !verdict.Passed {
-			err = errors.Join(err, fmt.Errorf("failed: %s", verdict.Criterion))
+		checkResult := CriterionResult{Criterion: criterion.name, Performance: criterion.performance}
+		if checkResult.Passed, checkResult.Measured = criterion.evaluate(result); !checkResult.Passed {
+			err = errors.Join(err, fmt.Errorf("failed: %s", checkResult.Criterion))
 		}
-		result.Results = append(result.Results, verdict)
+		result.Results = append(result.Results, checkResult)
 	}
 	if !withPerformance {
-		result.Promises = slices.DeleteFunc(result.Promises, func(verdict check.Result) bool { return verdict.Promise == check.Latency })
+		result.Promises = slices.DeleteFunc(result.Promises, func(checkResult check.Result) bool { return checkResult.Promise == check.Latency })
 	}
 	return errors.Join(err, check.JoinFailures(result.Promises))
 }
@@ -172,7 +172,7 @@ func findPeakMemory(node *load.NodeUsage, start, end float64) (peak int64) {
 // requireTested fails if the history has no case of promise.
 func requireTested(promise check.Promise) criterion {
 	return criterion{name: fmt.Sprintf("the history tests %q", promise), evaluate: func(r *Result) (bool, string) {
-		index := slices.IndexFunc(r.Promises, func(verdict check.Result) bool { return verdict.Promise == promise })
+		index := slices.IndexFunc(r.Promises, func(checkResult check.Result) bool { return checkResult.Promise == promise })
 		if index < 0 {
 			return false, "the history was not checked"
 		}

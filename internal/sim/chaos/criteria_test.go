@@ -75,9 +75,9 @@ func checkViolations(t *testing.T, all Scenario, newResult func() *Result, chang
 		if all.Evaluate(result, true) == nil {
 			t.Errorf("%q did not fail", expected)
 		}
-		for _, verdict := range result.Results {
-			if verdict.Passed == (verdict.Criterion == expected) {
-				t.Errorf("with a violation of %q, the verdict is %+v", expected, verdict)
+		for _, checkResult := range result.Results {
+			if checkResult.Passed == (checkResult.Criterion == expected) {
+				t.Errorf("with a violation of %q, the verdict is %+v", expected, checkResult)
 			}
 		}
 	}

@@ -163,7 +163,7 @@ func (c *cluster) startGreedyClient(kind string, node devcluster.Node) (*greedyP
 	}}, nil
 }
 
-// readPeakMemory asks the kernel, because samples miss a peak, and an overloaded node does not answer them.
+// readPeakMemory asks the kernel, because samples miss a peak, and an overloaded node does not respond to them.
 func readPeakMemory(pid int) (uint64, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

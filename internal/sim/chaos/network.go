@@ -21,7 +21,7 @@ const (
 // linkRule impairs the bytes that go from some nodes to others.
 type linkRule struct {
 	matches func(from, to string) bool
-	// blocked holds bytes until the rule is removed, as TCP's retransmission does. They then arrive late.
+	// blocked delays bytes until the rule is removed, as TCP's retransmission does. They then arrive late.
 	blocked bool
 	delay   time.Duration
 	limiter *rate.Limiter // bytes per second, shared by all matching links; nil for no limit

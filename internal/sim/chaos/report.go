@@ -16,7 +16,7 @@ import (
 // memoryColumnCount is the number of intervals in the table of memory over time.
 const memoryColumnCount = 8
 
-// WriteText prints the load report, the longest gaps, memory over time and the verdicts.
+// WriteText prints the load report, the longest gaps, memory over time and the results.
 func (r *Result) WriteText(output io.Writer) error {
 	if err := r.Load.WriteText(output); err != nil {
 		return err
@@ -26,8 +26,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	r.writeMemory(writer)
 	r.writeGreedyClients(writer)
 	fmt.Fprintln(writer)
-	for _, verdict := range r.Results {
-		fmt.Fprintf(writer, "%s\t%s\t%s\n", map[bool]string{true: "PASS", false: "FAIL"}[verdict.Passed], verdict.Criterion, verdict.Measured)
+	for _, checkResult := range r.Results {
+		fmt.Fprintf(writer, "%s\t%s\t%s\n", map[bool]string{true: "PASS", false: "FAIL"}[checkResult.Passed], checkResult.Criterion, checkResult.Measured)
 	}
 	fmt.Fprintln(writer)
 	return errors.Join(writer.Flush(), check.WriteResults(output, r.Promises))

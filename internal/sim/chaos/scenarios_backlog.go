@@ -31,7 +31,7 @@ func addBacklogScenarios(scenarios map[string]scenarioDefinition) map[string]sce
 	return scenarios
 }
 
-// requireNoRejection also counts a refusal after which the order succeeded, because certbot exits at its first.
+// requireNoRejection also counts a rejection after which the order succeeded, because certbot exits at its first.
 func requireNoRejection() criterion {
 	return criterion{"no order is refused", true, func(r *Result) (bool, string) {
 		traffic, missCount := r.Load.Traffic, r.Load.Orders.CountMisses()

@@ -133,7 +133,7 @@ func selectNodes(nodes []devcluster.Node, statuses []nodeapi.Status, targets []s
 			return nil, fmt.Errorf("target %q matches no node that is free of other faults", target)
 		}
 		if selector != "" {
-			// One draw per target keeps later choices independent of which node leads.
+			// One sample per target keeps later choices independent of which node leads.
 			matches = []devcluster.Node{matches[random.Uint64()%uint64(len(matches))]}
 		}
 		for _, node := range matches {

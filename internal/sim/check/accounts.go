@@ -74,7 +74,7 @@ func (p *partition) checkAccountExists(number uint64, problem string) {
 	p.summary.addCase(DurableAccount, err)
 }
 
-// checkNonceProbe counts a probe as a case only if a replay of an accepted request was answered.
+// checkNonceProbe counts a probe as a case only if a replay of an accepted request got a response.
 func (p *partition) checkNonceProbe(probe *history.NonceProbe) {
 	acceptedCount, responseCount := 0, 0
 	for _, attempt := range probe.Attempts {

@@ -3,7 +3,7 @@
 // the other formats are decoded here.
 //
 // Run checks history files against the logs, with memory proportional to their orders and independent of the logs'
-// size. Summary.Merge combines runs that read different files or copies, and Summary.Evaluate gives the verdicts.
+// size. Summary.Merge combines runs that read different files or copies, and Summary.Evaluate gives the results.
 package check
 
 import (
@@ -37,7 +37,7 @@ type Config struct {
 	Outages  []Interval `name:"outage" placeholder:"START/END" help:"An interval throughout which no quorum of mirrors was reachable, and that the history does not record."`
 }
 
-// checker holds the state of one Run. Its fields other than results do not change while files are read, and are safe for concurrent use.
+// checker contains the state of one Run. Its fields other than results do not change while files are read, and are safe for concurrent use.
 type checker struct {
 	config   *Config
 	keys     *keySet
@@ -53,7 +53,7 @@ type results struct {
 
 	ordersByKey      map[history.Digest]*orderState
 	unvalidatedNames map[history.Digest]bool // of the orders with a wrong challenge response
-	// cosignedSubtrees holds the subtrees for which a recorded certificate has a quorum of valid cosignatures, and
+	// cosignedSubtrees contains the subtrees for which a recorded certificate has a quorum of valid cosignatures, and
 	// usedSubtrees counts the received certificates of each subtree.
 	cosignedSubtrees map[subtree]bool
 	usedSubtrees     map[subtree]int64

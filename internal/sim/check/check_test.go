@@ -19,30 +19,30 @@ import (
 )
 
 // expectOutcome fails unless exactly the expected promises have outcome.
-func expectOutcome(t *testing.T, verdicts []Result, outcome Outcome, expected ...Promise) {
+func expectOutcome(t *testing.T, checkResults []Result, outcome Outcome, expected ...Promise) {
 	t.Helper()
-	for _, verdict := range verdicts {
-		if (verdict.Outcome == outcome) != slices.Contains(expected, verdict.Promise) {
-			t.Errorf("%s is %q with %+v, expected %q for exactly %v", verdict.Promise, verdict.Outcome, verdict.Finding, outcome, expected)
+	for _, checkResult := range checkResults {
+		if (checkResult.Outcome == outcome) != slices.Contains(expected, checkResult.Promise) {
+			t.Errorf("%s is %q with %+v, expected %q for exactly %v", checkResult.Promise, checkResult.Outcome, checkResult.Finding, outcome, expected)
 		}
 	}
 }
 
 func TestCorrectRunPassesEveryCheck(t *testing.T) {
 	for _, scheme := range []mtc.Scheme{mtc.SchemeMLDSA44, mtc.SchemeEd25519Padded} {
-		verdicts := newFixture(t, scheme).runCheck()
-		expectOutcome(t, verdicts, Failed)
-		expectOutcome(t, verdicts, NotTested)
+		checkResults := newFixture(t, scheme).runCheck()
+		expectOutcome(t, checkResults, Failed)
+		expectOutcome(t, checkResults, NotTested)
 	}
 }
 
 func TestChecksWithoutCasesAreNotTested(t *testing.T) {
-	verdicts := newFixture(t, mtc.SchemeEd25519Padded).checkPartitions(nil).Evaluate(false)
-	expectOutcome(t, verdicts, Failed)
-	expectOutcome(t, verdicts, Passed, NoFork, CopiesAgree, Landmarks)
+	checkResults := newFixture(t, mtc.SchemeEd25519Padded).checkPartitions(nil).Evaluate(false)
+	expectOutcome(t, checkResults, Failed)
+	expectOutcome(t, checkResults, Passed, NoFork, CopiesAgree, Landmarks)
 }
 
-// replaceDocument makes server answer requests for paths with prefix by change of the correct body.
+// replaceDocument makes server respond to requests for paths with prefix by change of the correct body.
 func replaceDocument(server *testlog.Server, prefix string, change func(body []byte) []byte) {
 	server.SetFilter(func(path string, body []byte) []byte {
 		if strings.HasPrefix(path, prefix) {
@@ -250,9 +250,9 @@ func TestEachMutationFailsItsCheck(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			f := newFixture(t, mtc.SchemeEd25519Padded)
 			m.apply(f)
-			verdicts := f.runCheck()
-			expectOutcome(t, verdicts, Failed, m.expected...)
-			if err := JoinFailures(verdicts); (err != nil) != (len(m.expected) > 0) {
+			checkResults := f.runCheck()
+			expectOutcome(t, checkResults, Failed, m.expected...)
+			if err := JoinFailures(checkResults); (err != nil) != (len(m.expected) > 0) {
 				t.Errorf("JoinFailures returned %v", err)
 			}
 		})

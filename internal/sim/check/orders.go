@@ -31,7 +31,7 @@ func listStatusNames() []string {
 
 func (s orderStatus) String() string { return listStatusNames()[s] }
 
-// orderState is what clients have learned about an order, and what the log holds for it.
+// orderState is what clients have learned about an order, and what the log contains for it.
 type orderState struct {
 	url, names history.Digest // zero for the order of a probe account
 	// status is the highest that a client saw, for the first time at statusTime.
@@ -126,7 +126,7 @@ func (p *partition) checkTiming(order *history.Order) {
 	p.summary.addCase(Latency, err)
 }
 
-// isRejection reports whether the server denied a request, as opposed to not answering or asking for a retry.
+// isRejection reports whether the server denied a request, as opposed to not responding or asking for a retry.
 func isRejection(call history.Call) bool {
 	return call.Status/100 == 4 && call.Status != http.StatusTooManyRequests && call.Problem != "badNonce"
 }
@@ -169,7 +169,7 @@ func (p *partition) applyOrderRead(state *orderState, read *history.OrderRead) e
 	} else if read.Body != 0 {
 		state.serial, state.body = readSerial, read.Body
 	}
-	// Overlapping reads may be answered in either order, but no order has both final statuses.
+	// Overlapping reads may be served in either order, but no order has both final statuses.
 	if status < state.status && read.Call.Start > state.statusTime || status != state.status && min(status, state.status) == statusValid {
 		return fmt.Errorf("status is %v, but was %v at %v", status, state.status, state.statusTime)
 	}

@@ -91,34 +91,34 @@ func (v Result) FormatCounts() string {
 	return fmt.Sprintf("%d %s, %d violations", v.Checked, v.Unit, v.Violations)
 }
 
-// Evaluate returns a verdict for each promise. complete says that the summary covers every client that the CA had.
+// Evaluate returns a result for each promise. complete says that the summary covers every client that the CA had.
 func (s *Summary) Evaluate(complete bool) []Result {
-	var verdicts []Result
+	var checkResults []Result
 	for _, definition := range listDefinitions() {
-		verdict := Result{Promise: definition.promise, Description: definition.description, Unit: definition.unit}
+		checkResult := Result{Promise: definition.promise, Description: definition.description, Unit: definition.unit}
 		switch {
-		case verdict.Promise == Stored:
-			verdict.Finding = s.evaluateStorage()
-		case verdict.Promise == OrderedLeaves && complete:
-			verdict.Finding = s.evaluateLeafCounts()
-		case s.Findings[verdict.Promise] != nil:
-			verdict.Finding = *s.Findings[verdict.Promise]
+		case checkResult.Promise == Stored:
+			checkResult.Finding = s.evaluateStorage()
+		case checkResult.Promise == OrderedLeaves && complete:
+			checkResult.Finding = s.evaluateLeafCounts()
+		case s.Findings[checkResult.Promise] != nil:
+			checkResult.Finding = *s.Findings[checkResult.Promise]
 		}
 		var allowedViolations int64
-		if verdict.Promise == Latency {
-			allowedViolations = verdict.Checked / 100
+		if checkResult.Promise == Latency {
+			allowedViolations = checkResult.Checked / 100
 		}
 		switch {
-		case verdict.Violations > allowedViolations:
-			verdict.Outcome = Failed
-		case verdict.Checked == 0:
-			verdict.Outcome = NotTested
+		case checkResult.Violations > allowedViolations:
+			checkResult.Outcome = Failed
+		case checkResult.Checked == 0:
+			checkResult.Outcome = NotTested
 		default:
-			verdict.Outcome = Passed
+			checkResult.Outcome = Passed
 		}
-		verdicts = append(verdicts, verdict)
+		checkResults = append(checkResults, checkResult)
 	}
-	return verdicts
+	return checkResults
 }
 
 // evaluateStorage tests nothing if the result depends on mirrors whose entries no machine has read.
@@ -151,24 +151,24 @@ func (s *Summary) evaluateLeafCounts() (finding Finding) {
 }
 
 // JoinFailures returns an error that names each failed promise, or nil.
-func JoinFailures(verdicts []Result) (err error) {
-	for _, verdict := range verdicts {
-		if verdict.Outcome == Failed {
-			err = errors.Join(err, fmt.Errorf("failed: %s", verdict.Description))
+func JoinFailures(checkResults []Result) (err error) {
+	for _, checkResult := range checkResults {
+		if checkResult.Outcome == Failed {
+			err = errors.Join(err, fmt.Errorf("failed: %s", checkResult.Description))
 		}
 	}
 	return err
 }
 
-// WriteResults prints a table of verdicts, followed by examples of the failures.
-func WriteResults(output io.Writer, verdicts []Result) error {
+// WriteResults prints a table of results, followed by examples of the failures.
+func WriteResults(output io.Writer, checkResults []Result) error {
 	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, verdict := range verdicts {
-		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", verdict.Outcome, verdict.Promise, verdict.Description, verdict.FormatCounts())
+	for _, checkResult := range checkResults {
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", checkResult.Outcome, checkResult.Promise, checkResult.Description, checkResult.FormatCounts())
 	}
-	for _, verdict := range verdicts {
-		if verdict.Outcome == Failed {
-			fmt.Fprintf(writer, "\n%s:\n  %s\n", verdict.Promise, strings.Join(verdict.Examples, "\n  "))
+	for _, checkResult := range checkResults {
+		if checkResult.Outcome == Failed {
+			fmt.Fprintf(writer, "\n%s:\n  %s\n", checkResult.Promise, strings.Join(checkResult.Examples, "\n  "))
 		}
 	}
 	return writer.Flush()

@@ -25,7 +25,7 @@ type subtree struct {
 
 func (s subtree) String() string { return fmt.Sprintf("[%d, %d) of %s", s.start, s.end, s.origin) }
 
-// cosigning is an upload that a mirror answered with a checkpoint cosignature.
+// cosigning is an upload that a mirror responded with a checkpoint cosignature.
 type cosigning struct {
 	mirror string
 	tree   subtree

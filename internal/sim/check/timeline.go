@@ -32,10 +32,10 @@ func isWithinAny(intervals []Interval, start, end history.Time) bool {
 
 // timeline says which promises apply when.
 type timeline struct {
-	// degraded holds the arrival times to which no latency promise applies: each fault, extended on both sides by
+	// degraded contains the arrival times to which no latency promise applies: each fault, extended on both sides by
 	// latencyLimit, for the orders in progress and for the recovery.
 	degraded []Interval
-	// outages holds the times at which no quorum of mirrors could respond.
+	// outages contains the times at which no quorum of mirrors could respond.
 	outages []Interval
 }
 
@@ -51,7 +51,7 @@ func (c *checker) buildTimeline() timeline {
 	return result
 }
 
-// stopsResponses reports whether fault keeps its nodes from answering the sequencer.
+// stopsResponses reports whether fault keeps its nodes from responding to the sequencer.
 func stopsResponses(fault *history.Fault) bool {
 	switch fault.Kind {
 	case "kill", "stop", "pause", "empty-disk", "flip-bit", "power-loss":

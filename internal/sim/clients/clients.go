@@ -33,15 +33,15 @@ type Workload struct {
 	EntriesPerHour    uint64        `default:"250000" help:"Assumed growth of the log before those landmarks."`
 }
 
-// Config holds the settings of a run.
+// Config contains the settings of a run.
 type Config struct {
 	Workload
 	Policy *verify.Policy
-	// LogURLs holds the log's URL at each reader. Clients choose one at random.
+	// LogURLs contains the log's URL at each reader. Clients choose one at random.
 	LogURLs []string
-	// MetricsURLs holds the readers' Prometheus endpoints, if their CPU time is to be reported.
+	// MetricsURLs contains the readers' Prometheus endpoints, if their CPU time is to be reported.
 	MetricsURLs []string
-	// Certificates holds valid standalone certificates in DER.
+	// Certificates contains valid standalone certificates in DER.
 	Certificates [][]byte
 	Progress     io.Writer
 }

@@ -30,7 +30,7 @@ type staleClient struct {
 	verifier *verify.Verifier
 }
 
-// site is what a TLS server holds.
+// site is what a TLS server stores.
 type site struct {
 	standalone []byte
 	// landmarkRelative is nil, and properties matches nothing, if no landmark covers the certificate.

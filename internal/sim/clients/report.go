@@ -17,7 +17,7 @@ type Report struct {
 	LandmarkCount int    `json:"landmark_count"`
 
 	RefreshCount int64 `json:"refresh_count"`
-	// FailureCount includes WrongResponseCount. FirstError is the first wrong answer, or else the first failure.
+	// FailureCount includes WrongResponseCount. FirstError is the first wrong response, or else the first failure.
 	FailureCount       int64  `json:"failure_count"`
 	WrongResponseCount int64  `json:"wrong_answer_count"`
 	FirstError         string `json:"first_error,omitempty"`

@@ -34,7 +34,7 @@ const (
 	hangingDomain           = "hanging.test"
 )
 
-// repeatCall calls send, without a pause and whatever the server answers, until the connection fails.
+// repeatCall calls send, without a pause and whatever the server responds, until the connection fails.
 func repeatCall(send func() error) error {
 	for {
 		if err := send(); err != nil && !isProblem(err) {
@@ -202,7 +202,7 @@ func prepareHangingSites(ctx context.Context, c *connection) error {
 	return nil
 }
 
-// validateHangingSites answers all challenges of an order at once, as a client for HTTP/2 does.
+// validateHangingSites responds to all challenges of an order at once, as a client for HTTP/2 does.
 func validateHangingSites(ctx context.Context, c *connection) error {
 	order, err := c.createOrder(ctx, hangingDomain, maxNameCount)
 	if err != nil {

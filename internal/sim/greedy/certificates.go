@@ -73,7 +73,7 @@ func repeatFinalization(ctx context.Context, c *connection) error {
 	return repeatCall(func() error { return c.post(ctx, c.getAccount(), c.order.Finalize, request) })
 }
 
-// failValidations answers dns-01 challenges for which no record exists.
+// failValidations responds to dns-01 challenges for which no record exists.
 func failValidations(ctx context.Context, c *connection) error {
 	return repeatCall(func() error {
 		order, err := c.createOrder(ctx, strings.Repeat("a.", 50)+"failing.test", maxNameCount)

@@ -64,7 +64,7 @@ type Config struct {
 // Counts is what a client did after its preparation.
 type Counts struct {
 	Connections int64 `json:"connections"`
-	// Requests counts what was sent, whether or not it was complete or answered.
+	// Requests counts what was sent, whether or not it was complete or had a response.
 	Requests int64 `json:"requests"`
 	// Responses is keyed by HTTP status. Clients that discard their input have none.
 	Responses map[string]int64 `json:"responses,omitempty"`

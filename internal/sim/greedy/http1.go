@@ -69,7 +69,7 @@ func (c *connection) exchangeMessages(request []byte, isHead bool) (*acmeclient.
 	}, nil
 }
 
-// send writes data, which holds requestCount requests.
+// send writes data, which contains requestCount requests.
 func (c *connection) send(requestCount int, data []byte) error {
 	c.countRequests(requestCount)
 	_, err := c.stream.Write(data)

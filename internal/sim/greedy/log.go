@@ -38,12 +38,12 @@ func fetchPartialBundles(ctx context.Context, c *connection) error {
 
 func requestBundlesWithoutReading(_ context.Context, c *connection) error {
 	return c.repeatSend(1, func() []byte {
-		// Without compression, each response holds more memory.
+		// Without compression, each response reserves more memory.
 		return bytes.Replace(c.encodeHead(http.MethodGet, c.samplePartialBundleURL(), 0), []byte("gzip"), []byte("identity"), 1)
 	})
 }
 
-// prepareCheckpointReplay makes a request whose signature a mirror verifies before it answers 409.
+// prepareCheckpointReplay makes a request whose signature a mirror verifies before it returns 409.
 func prepareCheckpointReplay(ctx context.Context, c *connection) error {
 	err := fetchCheckpoint(ctx, c)
 	if err == nil {

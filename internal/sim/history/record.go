@@ -1,5 +1,5 @@
 // Package history defines the record of a test run: what clients and mirrors were sent and what
-// they returned. It holds no verification logic, so that recorder and checker share only the format.
+// they returned. It contains no verification logic, so that recorder and checker share only the format.
 //
 // A history is a directory of files named *.history. One process writes each file, on its own
 // machine, and the files are independent partitions: all records about one account, order or nonce

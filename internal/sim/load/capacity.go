@@ -35,7 +35,7 @@ func (g *Generator) MeasureCapacity(ctx context.Context, duration, stallTimeout 
 	return g.capacity, err
 }
 
-// getSustainableRate sizes the work before and after the load, which an overload would only refuse.
+// getSustainableRate sizes the work before and after the load, which an overload would only reject.
 func (g *Generator) getSustainableRate() float64 {
 	if g.capacity > 0 {
 		return min(g.config.Rate, g.capacity)

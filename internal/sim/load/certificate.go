@@ -23,7 +23,7 @@ const (
 	maxRememberedSubtrees = 1 << 16
 )
 
-// certificateChecker holds what verifying and recording certificates needs.
+// certificateChecker contains what verifying and recording certificates needs.
 type certificateChecker struct {
 	// standalone has no snapshot, so it requires cosignatures. It is nil without Target.Trust.
 	standalone *verify.Verifier

@@ -79,7 +79,7 @@ type clientProfile struct {
 
 	// fetchPause precedes the first read of each authorization.
 	fetchPause time.Duration
-	// A client with one of the next two pauses answers all challenges, and then reads every authorization again even
+	// A client with one of the next two pauses responds to all challenges, and then reads every authorization again even
 	// if it is valid. It sleeps before the first of these reads, or before each.
 	firstRereadPause, eachRereadPause time.Duration
 	// orderPause, if set, follows finalize. The client then reads the order even if it is valid.
@@ -162,7 +162,7 @@ func (g *Generator) authorizeConcurrently(ctx context.Context, s *subscriber, or
 	}
 	errs := make([]error, len(urls))
 	var group sync.WaitGroup
-	// Each further subscriber holds a connection, so the names that find the pool full take turns on s.
+	// Each further subscriber keeps a connection, so the names that find the pool full take turns on s.
 	ownCount := len(urls)
 	for ; ownCount > 1 && !g.subscribers.isFull(); ownCount-- {
 		index, other := ownCount-1, g.subscribers.acquireSubscriber(s.clientType, s.Retry)

@@ -15,13 +15,13 @@ import (
 // portSearchInterval separates the dials to an address for which the last one found no free port.
 const portSearchInterval = 10 * time.Millisecond
 
-// portGuard keeps a lack of ephemeral ports from taking all CPUs. Such a dial fails after the kernel has searched for
+// portGuard keeps a shortage of ephemeral ports from taking all CPUs. Such a dial fails after the kernel has searched for
 // a millisecond, and thousands of subscribers repeat it. The zero value is ready, and safe for concurrent use.
 type portGuard struct {
 	nextSearch atomic.Int64 // Unix nanoseconds, or 0 while there are ports
 }
 
-// guardDial calls dial, or repeats its last failure if that was a lack of ports less than portSearchInterval before now.
+// guardDial calls dial, or repeats its last failure if that was a shortage of ports less than portSearchInterval before now.
 func (g *portGuard) guardDial(now time.Time, dial func() (net.Conn, error)) (net.Conn, error) {
 	following := now.Add(portSearchInterval).UnixNano()
 	if next := g.nextSearch.Load(); next != 0 && (now.UnixNano() < next || !g.nextSearch.CompareAndSwap(next, following)) {

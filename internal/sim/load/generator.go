@@ -43,7 +43,7 @@ type Generator struct {
 
 	// Prepare sets these.
 	reusable   []*plannedOrder // orders whose authorizations are valid
-	reuseCount int             // of the orders that were drawn from reusable
+	reuseCount int             // of the orders that were sampled from reusable
 	idleUnit   float64
 	stock      subscriptionStock
 	// capacity is the result of MeasureCapacity, or 0.
@@ -301,12 +301,12 @@ func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float
 	}
 }
 
-// planArrival draws an ordinary order that arrives elapsed after the start. One goroutine at a time calls it.
+// planArrival samples an ordinary order that arrives elapsed after the start. One goroutine at a time calls it.
 func (g *Generator) planArrival(random *rand.Rand, accounts *rand.Zipf, elapsed time.Duration) *plannedOrder {
 	account, defect := uint32(accounts.Uint64()), defectNone
-	if draw := random.Float64(); draw < g.config.FailFraction {
+	if sample := random.Float64(); sample < g.config.FailFraction {
 		defect = defectWrongResponse
-	} else if draw < g.config.FailFraction+g.config.HangFraction {
+	} else if sample < g.config.FailFraction+g.config.HangFraction {
 		defect = defectHang
 	}
 	order := g.planOrder(random, account, defect)

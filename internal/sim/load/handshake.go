@@ -45,12 +45,12 @@ func newTLSConfigs(roots *x509.CertPool, serverName string) map[*clientProfile]*
 
 // handshakeSlots bounds the TLS handshakes that compute at the same time. When the server stalls,
 // every arrival opens a connection; unbounded, those handshakes fill the run queues, and DNS answers,
-// challenge responses and the proxies of "mtca-sim chaos" wait seconds for the CPU. A handshake holds
+// challenge responses and the proxies of "mtca-sim chaos" wait seconds for the CPU. A handshake occupies
 // no slot while it waits for the server, so a slow server does not slow the arrivals.
 type handshakeSlots struct {
 	computing chan struct{}
 	// starting lets one new handshake at a time wait for a slot. Otherwise a handshake that the server
-	// has answered would wait behind all of them.
+	// has responded would wait behind all of them.
 	starting sync.Mutex
 	// workers have the stacks that ML-KEM needs.
 	workers workerpool.Pool

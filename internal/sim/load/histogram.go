@@ -9,7 +9,7 @@ import (
 
 const bucketGrowth = 1.01
 
-// Histogram counts latencies. Bucket n holds those above bucketGrowth^(n-1) and up to bucketGrowth^n
+// Histogram counts latencies. Bucket n counts those above bucketGrowth^(n-1) and up to bucketGrowth^n
 // milliseconds, so a quantile is at most 1% too high, and histograms merge exactly.
 type Histogram map[int]int64
 

@@ -18,7 +18,7 @@ import (
 
 const headEnd = "\r\n\r\n"
 
-// messageBufferPool holds buffers for HTTP messages. The few in use stay in the cache.
+// messageBufferPool contains buffers for HTTP messages. The few in use stay in the cache.
 var messageBufferPool = sync.Pool{New: func() any { return new(make([]byte, 0, 4096)) }}
 
 func appendRequest(message []byte, host, path, userAgent string, request acmeclient.Request) []byte {

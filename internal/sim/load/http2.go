@@ -78,7 +78,7 @@ func (t *http2Transport) releaseResponse() {
 	}
 }
 
-// http2Dialer holds at most one usable connection. It is safe for concurrent use.
+// http2Dialer contains at most one usable connection. It is safe for concurrent use.
 type http2Dialer struct {
 	mutex   sync.Mutex
 	current *http2Connection

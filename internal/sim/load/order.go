@@ -27,7 +27,7 @@ type plannedOrder struct {
 	fetchLandmark bool
 	willBeRenewed bool
 	isSetup       bool // no latency is promised, because the setup saturates the server
-	isUnprepared  bool // the stock lacked its account or the certificate to renew
+	isUnprepared  bool // the stock was missing its account or the certificate to renew
 
 	names         []string
 	account       *acmeclient.Account
@@ -41,7 +41,7 @@ type plannedOrder struct {
 	record        history.Order // complete only if a history is being written
 }
 
-// planOrder draws an order for a new site.
+// planOrder samples an order for a new site.
 func (g *Generator) planOrder(random *rand.Rand, account uint32, defect siteDefect) *plannedOrder {
 	nameCount, _ := strconv.Atoi(g.config.NameCounts.Choose(random)) // Workload.Check parsed it.
 	return &plannedOrder{

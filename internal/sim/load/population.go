@@ -36,7 +36,7 @@ const (
 	MaxPopulationSize = 1 << ownCounterBitCount
 )
 
-// Population describes certificates that a cluster holds before a load. Site number n has the log entry with index n, and its
+// Population describes certificates that a cluster stores before a load. Site number n has the log entry with index n, and its
 // names, account key, account ID and order ID derive from Seed and n. A generator therefore needs no memory for each site.
 type Population struct {
 	Version int    `json:"version"`
@@ -72,7 +72,7 @@ func NewPopulation(w *Workload) *Population {
 	}
 }
 
-// ReadPopulation reads the PopulationFile in directory. It refuses a population in which a certificate has expired at now.
+// ReadPopulation reads the PopulationFile in directory. It rejects a population in which a certificate has expired at now.
 func ReadPopulation(directory string, now time.Time) (*Population, error) {
 	path := filepath.Join(directory, PopulationFile)
 	text, err := os.ReadFile(path)

@@ -17,7 +17,7 @@ const reportVersion = 1
 type Report struct {
 	Version int     `json:"version"`
 	Summary Summary `json:"summary"`
-	// Commands holds the command line of each generator.
+	// Commands contains the command line of each generator.
 	Commands []string `json:"commands,omitempty"`
 	// Start is when the warm-up started. All times count from it.
 	Start           time.Time `json:"start"`
@@ -52,7 +52,7 @@ type Report struct {
 	Landmarks Tally `json:"landmarks"`
 	// WrongResponses counts OutcomeWrong over the whole run, warm-up and landmarks included.
 	WrongResponses int64 `json:"wrong_answers"`
-	// Examples holds the first error of each outcome.
+	// Examples contains the first error of each outcome.
 	Examples map[Outcome]string `json:"examples,omitempty"`
 	// A merged report has the gaps of the generator whose longest gap is longest.
 	LongestGapSeconds float64 `json:"longest_gap_seconds"`
@@ -75,7 +75,7 @@ type Traffic struct {
 	ReceivedBytes int64 `json:"received_bytes"`
 	Requests      int64 `json:"requests"`
 	Connections   int64 `json:"connections"`
-	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest answered one.
+	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest one with a response.
 	RequestTimeouts       int64   `json:"request_timeouts"`
 	LongestRequestSeconds float64 `json:"longest_request_seconds"`
 	// Rejections counts the responses with status 429 or 503, other than to a GET or a probe, and Resets the connections that the
@@ -83,11 +83,11 @@ type Traffic struct {
 	Rejections     int64  `json:"refusals"`
 	Resets         int64  `json:"resets"`
 	FirstRejection string `json:"first_refusal,omitempty"`
-	// MissingRetryAfter counts the responses with status 429 or 503 that lack Retry-After.
+	// MissingRetryAfter counts the responses with status 429 or 503 without Retry-After.
 	MissingRetryAfter int64 `json:"missing_retry_after"`
 }
 
-// Summary holds the headline figures. Latencies are in seconds from the scheduled arrival.
+// Summary contains the headline figures. Latencies are in seconds from the scheduled arrival.
 type Summary struct {
 	OfferedPerSecond      float64 `json:"offered_per_second"`
 	CertificatesPerSecond float64 `json:"certificates_per_second"`

@@ -36,7 +36,7 @@ const (
 type NodeUsage struct {
 	CPUSeconds float64        `json:"cpu_seconds"`
 	Memory     []MemorySample `json:"memory"`
-	// FailedSamples counts the samples that the process did not answer, and Error is the last cause.
+	// FailedSamples counts the samples that the process did not respond, and Error is the last cause.
 	FailedSamples int    `json:"failed_samples,omitzero"`
 	Error         string `json:"error,omitempty"`
 }

@@ -41,7 +41,7 @@ func sampleDelay(median time.Duration) time.Duration {
 	return min(time.Duration(float64(median)*math.Exp(delaySpread*rand.NormFloat64())), maxResponseDelay)
 }
 
-// statelessSolver provisions nothing, because the responder computes each http-01 answer from the host name.
+// statelessSolver provisions nothing, because the responder computes each http-01 response from the host name.
 type statelessSolver struct{}
 
 func (statelessSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeHTTP01 }
@@ -50,7 +50,7 @@ func (statelessSolver) Present(context.Context, acme.Identifier, string, string)
 	return func() {}, nil
 }
 
-// textRecords is the dns-01 solver. It holds the TXT value of each name whose validation is in progress.
+// textRecords is the dns-01 solver. It contains the TXT value of each name whose validation is in progress.
 type textRecords struct{ values sync.Map }
 
 func (*textRecords) ChallengeType() acme.ChallengeType { return acme.ChallengeDNS01 }
@@ -153,7 +153,7 @@ func (r *responder) acceptConnections() {
 	}
 }
 
-// serveConnection answers one request.
+// serveConnection responds to one request.
 func (r *responder) serveConnection(conn net.Conn) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(2 * hangDuration)) // After an error, the read fails too.
@@ -185,7 +185,7 @@ func (r *responder) respondToChallenge(host, target string) (status, body string
 		time.Sleep(sampleDelay(r.config.SiteDelay))
 	}
 	if site.defect == defectWrongResponse {
-		// The most similar wrong answer is the key authorization of another account.
+		// The most similar wrong response is the key authorization of another account.
 		site.account ^= 1
 	}
 	account, err := r.accounts.findAccount(site.account)

@@ -77,7 +77,7 @@ type Tally struct {
 	Latencies Histogram         `json:"latency_histogram"`
 	// Late counts the issued orders that took longer than 10 s.
 	Late int64 `json:"late"`
-	// PromptRejections counts the missed orders that got a refusal or their first reset within 6 s of their arrival. Only Report.Orders has it.
+	// PromptRejections counts the missed orders that got a rejection or their first reset within 6 s of their arrival. Only Report.Orders has it.
 	PromptRejections int64 `json:"prompt_refusals,omitzero"`
 }
 

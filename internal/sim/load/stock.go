@@ -33,7 +33,7 @@ type stockKey struct {
 	hasCertificate bool
 }
 
-// subscriptionStock holds the own accounts and the certificates that later orders use, each of them once.
+// subscriptionStock contains the own accounts and the certificates that later orders use, each of them once.
 type subscriptionStock struct {
 	mutex  sync.Mutex
 	unused map[stockKey][]subscription

@@ -38,10 +38,10 @@ type traffic struct {
 	sentBytes, receivedBytes atomic.Int64 // TCP payload
 	requests, connections    atomic.Int64
 	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
-	refusals, resets         atomic.Int64
+	rejections, resets       atomic.Int64
 	firstRejection           atomic.Pointer[string]
 	missingRetryAfter        atomic.Int64
-	longestRequest           atomic.Int64 // time.Duration, of answered requests
+	longestRequest           atomic.Int64 // time.Duration, of requests with a response
 }
 
 // takeCounts returns the counts and resets them.
@@ -50,7 +50,7 @@ func (t *traffic) takeCounts() Traffic {
 		SentBytes: t.sentBytes.Swap(0), ReceivedBytes: t.receivedBytes.Swap(0),
 		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
 		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
-		MissingRetryAfter: t.missingRetryAfter.Swap(0), Rejections: t.refusals.Swap(0), Resets: t.resets.Swap(0),
+		MissingRetryAfter: t.missingRetryAfter.Swap(0), Rejections: t.rejections.Swap(0), Resets: t.resets.Swap(0),
 		FirstRejection: *cmp.Or(t.firstRejection.Swap(nil), new(string)),
 	}
 }
@@ -173,7 +173,7 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 		}
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
 		if isRejection(response.StatusCode) && request.Method != http.MethodGet && !s.isProbe {
-			if frontend.traffic.refusals.Add(1) == 1 {
+			if frontend.traffic.rejections.Add(1) == 1 {
 				frontend.traffic.firstRejection.Store(new(fmt.Sprintf("%s after %v: %s", request.URL, elapsed.Round(time.Millisecond), response.Body)))
 			}
 		}
@@ -229,7 +229,7 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 	}
 }
 
-// subscriberPool keeps idle subscribers with their connections and nonces. It never holds more for a
+// subscriberPool keeps idle subscribers with their connections and nonces. It never keeps more for a
 // frontend than were in use there at once.
 type subscriberPool struct {
 	frontends []*frontend

@@ -140,7 +140,7 @@ func dialSequencer(loop eventloop.Loop, shard *config.Node) (sequencer rpc.Calle
 	}, nil
 }
 
-// readCPUSeconds returns the CPU time of every node that holds a copy of the log.
+// readCPUSeconds returns the CPU time of every node that stores a copy of the log.
 func readCPUSeconds(endpoints *devcluster.Endpoints) (map[string]float64, error) {
 	seconds := map[string]float64{}
 	for _, node := range endpoints.Nodes {

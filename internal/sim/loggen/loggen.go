@@ -113,7 +113,7 @@ func (j *Job) runWorkers(ctx context.Context, start, end uint64, work func(*work
 	return group.Wait()
 }
 
-// worker holds the buffers of one goroutine.
+// worker contains the buffers of one goroutine.
 type worker struct {
 	job     *Job
 	entries EntryBuffer

@@ -65,10 +65,10 @@ func TestRootDoesNotDependOnKeepCount(t *testing.T) {
 			t.Fatal(err)
 		}
 		root, rootErr := store.Root(size)
-		damaged, checkErr := store.Check(t.Context(), func(uint64) {})
-		if root != expected || store.MinimumIndex() != minimumIndex || job.DoneCount.Load() != size || damaged != nil || checkErr != nil {
+		corrupted, checkErr := store.Check(t.Context(), func(uint64) {})
+		if root != expected || store.MinimumIndex() != minimumIndex || job.DoneCount.Load() != size || corrupted != nil || checkErr != nil {
 			t.Errorf("keep count %d: root %v (%v), minimum index %d, done count %d, check %v (%v)",
-				keepCount, root, rootErr, store.MinimumIndex(), job.DoneCount.Load(), damaged, checkErr)
+				keepCount, root, rootErr, store.MinimumIndex(), job.DoneCount.Load(), corrupted, checkErr)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// round holds what frontends send to the shards during one round of the sequencer.
+// round contains what frontends send to the shards during one round of the sequencer.
 type round struct {
 	time   time.Time
 	claims []*shardapi.ClaimRequest

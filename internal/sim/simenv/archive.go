@@ -60,7 +60,7 @@ type archiveClient struct {
 }
 
 func (c archiveClient) checkConnection() error {
-	if m := c.process.machine; c.server.IsDown || !c.process.IsAlive() || m.world.blocked[link{m.Name, ArchiveName}] {
+	if m := c.process.machine; c.server.IsDown || !c.process.IsAlive() || m.environment.blocked[link{m.Name, ArchiveName}] {
 		return errArchiveUnreachable
 	}
 	return nil

@@ -80,7 +80,7 @@ func (d *Disk) unmount() {
 	d.mountNumber++
 }
 
-// Clone returns a backup: a disk on which everything that d holds now is durable.
+// Clone returns a backup: a disk on which everything that d stores now is durable.
 func (d *Disk) Clone() *Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -22,7 +22,7 @@ func readContent(t *testing.T, fileSystem vfs.FS) string {
 	return string(content)
 }
 
-// startWithFile returns a machine with an open file that durably holds "a".
+// startWithFile returns a machine with an open file that durably stores "a".
 func startWithFile(t *testing.T, seed uint64) (*Machine, vfs.File) {
 	t.Helper()
 	machine := NewEnvironment(seed, nil).AddMachine("machine", "", func(*Process) func() { return nil })

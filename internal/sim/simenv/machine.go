@@ -25,16 +25,16 @@ type Machine struct {
 	// MinWorkLatency is added to the delay before that work.
 	MinWorkLatency time.Duration
 
-	world   *Environment
-	role    rpc.Role
-	program func(*Process) (stop func())
-	process *Process // the latest, which may be dead
+	environment *Environment
+	role        rpc.Role
+	program     func(*Process) (stop func())
+	process     *Process // the latest, which may be dead
 }
 
 // AddMachine adds a machine with an empty disk. Each Start calls program, whose result, unless it
 // is nil, releases the resources of the process after its death.
 func (w *Environment) AddMachine(name string, role rpc.Role, program func(*Process) (stop func())) *Machine {
-	m := &Machine{Name: name, Disk: NewDisk(), WorkLatency: time.Millisecond, world: w, role: role, program: program}
+	m := &Machine{Name: name, Disk: NewDisk(), WorkLatency: time.Millisecond, environment: w, role: role, program: program}
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -54,8 +54,8 @@ func (m *Machine) Start() {
 	}
 	m.releaseProcess()
 	p := &Process{
-		FS: m.Disk.mount(), Mux: rpc.NewMux(), Random: rand.New(rand.NewPCG(m.world.Random.Uint64(), 0)),
-		Logger: slog.New(m.world.logHandler).With("machine", m.Name), Clock: systemClock{m}, machine: m,
+		FS: m.Disk.mount(), Mux: rpc.NewMux(), Random: rand.New(rand.NewPCG(m.environment.Random.Uint64(), 0)),
+		Logger: slog.New(m.environment.logHandler).With("machine", m.Name), Clock: systemClock{m}, machine: m,
 	}
 	m.process = p
 	p.stop = m.program(p)
@@ -73,7 +73,7 @@ func (m *Machine) Kill() {
 // CutPower is Kill, and loses a random part of the unsynchronized writes.
 func (m *Machine) CutPower() {
 	m.Kill()
-	m.Disk.loseUnsynchronizedWrites(m.world.Random.Uint64())
+	m.Disk.loseUnsynchronizedWrites(m.environment.Random.Uint64())
 }
 
 func (m *Machine) releaseProcess() {
@@ -83,7 +83,7 @@ func (m *Machine) releaseProcess() {
 	m.process = nil
 }
 
-// Pause holds all events of the process, as SIGSTOP does.
+// Pause delays all events of the process, as SIGSTOP does.
 func (m *Machine) Pause() {
 	if p := m.Process(); p != nil {
 		p.paused = true
@@ -96,12 +96,12 @@ func (m *Machine) Resume() {
 	if p == nil {
 		return
 	}
-	m.world.mutex.Lock()
-	defer m.world.mutex.Unlock()
-	for _, e := range p.heldEvents {
-		heap.Push(&m.world.events, e)
+	m.environment.mutex.Lock()
+	defer m.environment.mutex.Unlock()
+	for _, e := range p.delayedEvents {
+		heap.Push(&m.environment.events, e)
 	}
-	p.paused, p.heldEvents = false, nil
+	p.paused, p.delayedEvents = false, nil
 }
 
 // Process is one run of a machine's program. It implements eventloop.Loop.
@@ -113,11 +113,11 @@ type Process struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 
-	machine    *Machine
-	stop       func()
-	dead       atomic.Bool
-	paused     bool
-	heldEvents []*event
+	machine       *Machine
+	stop          func()
+	dead          atomic.Bool
+	paused        bool
+	delayedEvents []*event
 }
 
 // IsAlive reports whether the process has not been killed.
@@ -129,12 +129,12 @@ func (p *Process) IsPaused() bool { return p.paused }
 // systemClock is the eventloop.Clock that trusts the clock of a machine.
 type systemClock struct{ machine *Machine }
 
-func (c systemClock) Now() time.Time    { return c.machine.world.Now().Add(c.machine.ClockOffset) }
+func (c systemClock) Now() time.Time    { return c.machine.environment.Now().Add(c.machine.ClockOffset) }
 func (c systemClock) CheckClock() error { return nil }
 
 // Monotonic implements eventloop.Loop.
 func (p *Process) Monotonic() time.Duration {
-	return p.machine.world.Elapsed() + p.machine.world.skippedRunning
+	return p.machine.environment.Elapsed() + p.machine.environment.skippedRunning
 }
 
 // Post implements eventloop.Loop.
@@ -145,7 +145,7 @@ func (p *Process) After(delay time.Duration, callback func()) (cancel func()) {
 	if !p.IsAlive() {
 		return func() {}
 	}
-	e := p.machine.world.schedule(p, delay, callback)
+	e := p.machine.environment.schedule(p, delay, callback)
 	return func() { e.callback = nil }
 }
 
@@ -154,9 +154,9 @@ func (p *Process) Go(work, done func()) {
 	if !p.IsAlive() {
 		return
 	}
-	world, latency := p.machine.world, p.machine.WorkLatency
-	doneDelay := world.SampleDuration(latency)
-	p.After(p.machine.MinWorkLatency+world.SampleDuration(latency), func() {
+	environment, latency := p.machine.environment, p.machine.WorkLatency
+	doneDelay := environment.SampleDuration(latency)
+	p.After(p.machine.MinWorkLatency+environment.SampleDuration(latency), func() {
 		work()
 		p.After(doneDelay, done)
 	})

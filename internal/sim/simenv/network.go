@@ -44,7 +44,7 @@ func (w *Environment) findMachine(name string) *Machine {
 
 // transmit calls arrive for each copy of a message that gets through.
 func (p *Process) transmit(to string, payload []byte, arrive func()) {
-	w, from := p.machine.world, p.machine.Name
+	w, from := p.machine.environment, p.machine.Name
 	if !p.IsAlive() || w.blocked[link{from, to}] || w.SampleChance(w.Network.LossProbability) {
 		return
 	}
@@ -77,7 +77,7 @@ func (p *Process) Exchange(to string, request []byte, timeout time.Duration,
 	if done != nil {
 		p.After(timeout, func() { finish(nil, fmt.Errorf("%w: no reply from %s in %v", rpc.ErrUnavailable, to, timeout)) })
 	}
-	target := p.machine.world.findMachine(to)
+	target := p.machine.environment.findMachine(to)
 	p.transmit(to, request, func() {
 		server := target.Process()
 		if server == nil {

@@ -59,7 +59,7 @@ func (s scenario) deactivateAndWait(account shardapi.Account) {
 	s.waitUntil("the account is deactivated", s.isIdle)
 }
 
-// restartShardRepeatedly starts more than the 32 histories that the lineage holds.
+// restartShardRepeatedly starts more than the 32 histories that the lineage contains.
 func (s scenario) restartShardRepeatedly() {
 	for range 40 {
 		restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })

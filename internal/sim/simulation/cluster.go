@@ -63,17 +63,17 @@ func sampleShape(random *rand.Rand) shape {
 	if segmentBytes >= 16<<10 {
 		retainedBytes = wholeLogBytes
 	}
-	drawn := shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
+	sampled := shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
 		SegmentBytes: segmentBytes, RetainedLogBytes: retainedBytes, SnapshotChunkBytes: 512 << random.IntN(8),
 		LeadershipTransferDelay: 100 * time.Millisecond << random.IntN(5),
 	}, preferredID: random.Uint64N(6)}
-	drawn.roundInterval = 12 * time.Millisecond << random.IntN(5)
+	sampled.roundInterval = 12 * time.Millisecond << random.IntN(5)
 	if random.IntN(2) == 0 {
-		for i := range drawn.mirrorDelays {
-			drawn.mirrorDelays[i] = 10 * time.Millisecond << random.IntN(5)
+		for i := range sampled.mirrorDelays {
+			sampled.mirrorDelays[i] = 10 * time.Millisecond << random.IntN(5)
 		}
 	}
-	return drawn
+	return sampled
 }
 
 // node is a machine and the role of its latest process. Only the fields of that role are set.
@@ -97,12 +97,12 @@ func (n *node) isReady() bool { return n.Process() != nil && n.replica.Status().
 type group struct {
 	name  string
 	nodes []*node
-	// damaged is the last replica whose disk was rolled back, until it has caught up. The restart
+	// corrupted is the last replica whose disk was rolled back, until it has caught up. The restart
 	// rule tolerates one at a time.
-	damaged *node
-	// hasLatentCorruption keeps damaged for good: no read is certain to reach every block of a table.
+	corrupted *node
+	// hasLatentCorruption keeps corrupted for good: no read is certain to reach every block of a table.
 	hasLatentCorruption bool
-	// withCorruptTable is the one replica whose tables may be damaged in addition, because its log has all entries.
+	// withCorruptTable is the one replica whose tables may be corrupt in addition, because its log has all entries.
 	withCorruptTable    *node
 	tableCorruptionTime time.Duration
 	// isRecovering is set from a loss beyond the fault model until the operator is done, and hasLostData from then on too.
@@ -278,7 +278,7 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 	started := requireValue(sequencer.Start(config))
 	n.sequencer, n.replica = started, started.Replica()
 	started.StartMirrorMonitor()
-	return func() { _ = started.Stop() } // The disk of a dead process refuses the final writes.
+	return func() { _ = started.Stop() } // The disk of a dead process rejects the final writes.
 }
 
 func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
@@ -301,5 +301,5 @@ func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
 		Random: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, p.Random.Uint64()))),
 	}))
 	n.mirror = started
-	return func() { _ = started.Close() } // The disk of a dead process refuses the final writes.
+	return func() { _ = started.Close() } // The disk of a dead process rejects the final writes.
 }

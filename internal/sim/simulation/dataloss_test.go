@@ -187,14 +187,14 @@ func TestSequencerWithCorruptStateSuppliesItsLog(t *testing.T) {
 	s := startScenario(t)
 	s.Run(time.Second)
 	backups := s.sequencers.cloneDisks()
-	damaged, rolledBack := s.loseOnlyQuorum(s.sequencers)
+	corrupted, rolledBack := s.loseOnlyQuorum(s.sequencers)
 	rolledBack.restartWithDisk(backups[rolledBack], false)
-	for _, name := range damaged.Disk.ListFiles() {
+	for _, name := range corrupted.Disk.ListFiles() {
 		if strings.HasSuffix(name, ".sst") {
-			damaged.Disk.FlipBit(name, 0)
+			corrupted.Disk.FlipBit(name, 0)
 		}
 	}
-	damaged.Start()
+	corrupted.Start()
 	s.issue(1)
 	s.finish()
 }

@@ -60,7 +60,7 @@ func listTransientFaultKinds() []faultKind {
 	return slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool { return slices.Contains(lasting, kind.name) })
 }
 
-// faultInjector draws faults until stop. Each seed uses its own subset of the kinds and its own
+// faultInjector samples faults until stop. Each seed uses its own subset of the kinds and its own
 // rate, which finds rare combinations sooner than one fixed mix does.
 type faultInjector struct {
 	*cluster
@@ -69,7 +69,7 @@ type faultInjector struct {
 	backups     map[*node][]*simenv.Disk
 	stopped     bool
 
-	clockOffsets []time.Duration // all that were drawn
+	clockOffsets []time.Duration // all that were sampled
 	lastStepped  *node           // its clock stays wrong after the faults stop
 }
 
@@ -300,14 +300,14 @@ func (f *faultInjector) restoreOldDisk(n *node) {
 // replaceDisk does nothing while another replica of the group has not caught up from the same fault.
 func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 	if g := n.group; g != nil {
-		if other := g.damaged; other != nil && other != n && (g.hasLatentCorruption || other.Process() == nil || other.isCorrupt()) {
+		if other := g.corrupted; other != nil && other != n && (g.hasLatentCorruption || other.Process() == nil || other.isCorrupt()) {
 			return
 		}
-		// A replica that has noticed its damage may be discarding its disk, which is an ordinary fault until it is ready.
+		// A replica that has noticed its corruption may be discarding its disk, which is an ordinary fault until it is ready.
 		if other := g.withCorruptTable; other != nil && other != n && g.tableCorruptionTime != f.Elapsed() && !other.isReady() {
 			return
 		}
-		g.damaged = n
+		g.corrupted = n
 	} else {
 		n.key.durableSize = 0
 	}
@@ -316,7 +316,7 @@ func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 	n.Disk = makeDisk()
 }
 
-// flipBit damages a stopped replica's Raft log, state database or log store. It leaves out the
+// flipBit corrupts a stopped replica's Raft log, state database or log store. It leaves out the
 // files that Pebble deletes in the background, whose presence is not deterministic.
 func (f *faultInjector) flipBit(n *node) {
 	f.flipBitInFile(n, func(name string) bool { return !strings.Contains(name, "/state-") || isTable(name) })
@@ -324,7 +324,7 @@ func (f *faultInjector) flipBit(n *node) {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// corruptOnlyQuorum lets a bare majority commit, damages a table of one member, and rolls another one back.
+// corruptOnlyQuorum lets a bare majority commit, corrupts a table of one member, and rolls another one back.
 func (f *faultInjector) corruptOnlyQuorum(target *node) {
 	if target.group == nil || !f.shape.keepsWholeLog() {
 		return
@@ -347,7 +347,7 @@ func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool
 		return
 	}
 	g := n.group
-	wasCorrupted := g.damaged == n || g.withCorruptTable == n && !n.isReady()
+	wasCorrupted := g.corrupted == n || g.withCorruptTable == n && !n.isReady()
 	f.replaceDisk(n, func() *simenv.Disk {
 		names := slices.DeleteFunc(n.Disk.ListFiles(), func(name string) bool {
 			return !isEligible(name) || strings.Contains(name, durablefile.SupersededInfix)
@@ -360,7 +360,7 @@ func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool
 			case !isTable(name):
 			case f.shape.keepsWholeLog() && !wasCorrupted && (g.withCorruptTable == nil || g.withCorruptTable == n):
 				f.logger.Info("allowed another disk fault beside a damaged table")
-				g.withCorruptTable, g.tableCorruptionTime, g.damaged = n, f.Elapsed(), nil
+				g.withCorruptTable, g.tableCorruptionTime, g.corrupted = n, f.Elapsed(), nil
 			default:
 				g.hasLatentCorruption = true
 			}

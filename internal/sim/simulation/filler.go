@@ -32,7 +32,7 @@ func (c *cluster) startFillerProcess() *simenv.Process {
 	return machine.Process()
 }
 
-// makeRunEntry sometimes returns an entry that the sequencer must refuse, which a shard would not send.
+// makeRunEntry sometimes returns an entry that the sequencer must reject, which a shard would not send.
 func (c *cluster) makeRunEntry(number int) sequencerapi.RunEntry {
 	offered := offeredEntry{
 		expectation: &expectation{name: fmt.Sprint("filler entry ", number), startTime: c.Now(), outageCount: c.outageCount},

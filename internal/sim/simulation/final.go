@@ -42,7 +42,7 @@ func (c *cluster) hasConverged() bool {
 		!slices.ContainsFunc(slices.Concat(c.sequencers.nodes, c.shard.nodes), (*node).isCorrupt)
 }
 
-// isCorrupt reads all data of a running replica, which makes it find and repair any damage.
+// isCorrupt reads all data of a running replica, which makes it find and repair any corruption.
 func (n *node) isCorrupt() bool {
 	if !n.replica.Status().Ready {
 		return true
@@ -90,7 +90,7 @@ func (c *cluster) checkReplicasEqual(g *group) {
 }
 
 func hashState(n *node) (string, error) {
-	if err := n.replica.ShareState().Flush(); err != nil { // State lacks the write buffer of a shard.
+	if err := n.replica.ShareState().Flush(); err != nil { // State omits the write buffer of a shard.
 		return "", err
 	}
 	iterator, err := n.replica.State().NewIter(nil)
@@ -107,7 +107,7 @@ func hashState(n *node) (string, error) {
 	return string(digest.Sum(nil)), nil
 }
 
-// checkLog compares every signature ever made and every answer to a client with the final log,
+// checkLog compares every signature ever made and every response to a client with the final log,
 // and that log with every copy.
 func (c *cluster) checkLog() {
 	entries, err := readAllEntries(c.mirrors[0].mirror.GetStore(c.origin))
@@ -151,7 +151,7 @@ func readAllEntries(store *tilestore.Store) ([][]byte, error) {
 	return store.ReadEntries(0, store.Size())
 }
 
-// checkEntries checks that the log holds exactly one entry of each valid order. The others belong to failed
+// checkEntries checks that the log contains exactly one entry of each valid order. The others belong to failed
 // orders, and are null, revoked or expired.
 func (c *cluster) checkEntries(entries [][]byte) {
 	logged := make(map[*expectation]bool)

@@ -222,5 +222,5 @@ func TestDeposedShardLeaderServesNothingFromStaleState(t *testing.T) {
 		}
 	}
 	s.Heal()
-	s.finish() // It finds any leaf of the refused finalization.
+	s.finish() // It finds any leaf of the rejected finalization.
 }

@@ -111,7 +111,7 @@ func (r *pauseRun) awaitProgress(count int) {
 	}
 }
 
-// prepare returns the leader once its followers' old disks lack acknowledged commands.
+// prepare returns the leader once its followers' old disks are missing acknowledged commands.
 func (r *pauseRun) prepare() (leader *node) {
 	r.runUntil(recoveryTimeout, r.group.hasCompleteArchive)
 	r.oldDisks = r.group.cloneDisks()

@@ -12,7 +12,7 @@ import (
 
 const recordingReaderCount = 2
 
-// addRecordingReaders starts stand-ins for readers that hold only seal records.
+// addRecordingReaders starts stand-ins for readers that store only seal records.
 func (c *cluster) addRecordingReaders() {
 	for i := range recordingReaderCount {
 		machine := c.AddMachine(fmt.Sprint("recording-reader-", i+1), rpc.RoleReader, func(p *simenv.Process) func() {

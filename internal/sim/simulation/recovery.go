@@ -41,7 +41,7 @@ func listLossKinds() []lossKind {
 type recovery struct {
 	*workload
 	backups map[*node][]*simenv.Disk // of all earlier histories
-	// deactivatedIDs holds the accounts whose deactivation was acknowledged after the shard's last loss.
+	// deactivatedIDs contains the accounts whose deactivation was acknowledged after the shard's last loss.
 	deactivatedIDs []shardapi.AccountID
 }
 
@@ -150,7 +150,7 @@ func (r *recovery) operate(g *group, stableCount *int) {
 }
 
 // overrideArchiveConflict follows the advice of a group that shares the old store. After an earlier loss that the group
-// could not notice, that store may hold the history that it has lost.
+// could not notice, that store may contain the history that it has lost.
 func (r *recovery) overrideArchiveConflict(g *group) (hasOverridden bool) {
 	for _, n := range g.nodes {
 		if p := n.Process(); p != nil && strings.HasSuffix(n.replica.Status().Archive.Problem, raftgroup.OverrideAdvice) {

@@ -18,22 +18,22 @@ import (
 
 const rollbackReaderName = "stored-reader"
 
-// rollbackAuditor holds the clients and the reader of TestRollbackSeeds, none of which is rolled
+// rollbackAuditor contains the clients and the reader of TestRollbackSeeds, none of which is rolled
 // back, and checks the CA against them and against the stable mirrors.
 type rollbackAuditor struct {
 	*cluster
-	// signedTrees holds the leaves of each checkpoint that the CA has signed, by root.
+	// signedTrees contains the leaves of each checkpoint that the CA has signed, by root.
 	signedTrees map[mtc.Hash][]mtc.Hash
-	// signedLeaves holds, by log number, the leaves of the largest of them.
+	// signedLeaves contains, by log number, the leaves of the largest of them.
 	signedLeaves map[uint16][]mtc.Hash
-	// witnessed holds, by log number, the leaves of the largest checkpoint that a stable mirror has stored.
+	// witnessed contains, by log number, the leaves of the largest checkpoint that a stable mirror has stored.
 	witnessed        map[uint16][]mtc.Hash
 	highestLogNumber uint16
 	// hadLostSeal means that a recovery began with a seal that conflicts with a signed checkpoint.
 	hadLostSeal bool
-	// servedSizes holds, by log number, the largest size that a stable mirror served when a recovery first closed that log.
+	// servedSizes contains, by log number, the largest size that a stable mirror served when a recovery first closed that log.
 	servedSizes map[uint16]uint64
-	// closedSizes holds, by log number, the smallest size with which a recovered sequencer has had that log closed.
+	// closedSizes contains, by log number, the smallest size with which a recovered sequencer has had that log closed.
 	closedSizes map[uint16]uint64
 
 	sources    []*entrySource
@@ -103,7 +103,7 @@ func (a *rollbackAuditor) checkSignature(key *recordingKey, message []byte) {
 	a.signedTrees[signed.hash], a.highestLogNumber = leaves, max(a.highestLogNumber, logNumber)
 }
 
-// observeMirrors updates witnessed. A stopped mirror still shows what its disk holds.
+// observeMirrors updates witnessed. A stopped mirror still shows what its disk stores.
 func (a *rollbackAuditor) observeMirrors() {
 	for _, n := range a.mirrors[:stableMirrorCount] {
 		for i, log := range n.mirror.Status().Logs[:a.highestLogNumber] {

@@ -133,7 +133,7 @@ type rollbackRun struct {
 	absentUntil time.Duration
 	startTimes  map[*simenv.Machine]time.Duration // of the stopped machines
 	httpMutex   sync.Mutex
-	// losesSealRecords erases the reader's seal records with each loss. Only what a stable mirror holds then binds the CA.
+	// losesSealRecords erases the reader's seal records with each loss. Only what a stable mirror stores then binds the CA.
 	losesSealRecords bool
 }
 
@@ -300,7 +300,7 @@ func (r *rollbackRun) signForOneMirror() (witness *node) {
 	return witness
 }
 
-// delayMessages holds what the replicas send to mirrors, and perhaps to the reader, until the returned function is called.
+// delayMessages delays what the replicas send to mirrors, and perhaps to the reader, until the returned function is called.
 // Each message then arrives at a random time during or after the recovery.
 func (r *rollbackRun) delayMessages() (release func()) {
 	var held []func()
@@ -441,7 +441,7 @@ func (r *rollbackRun) endHalt(haltedLog uint16) error {
 	if lastLog := max(r.highestLogNumber, 1); haltedLog <= lastLog { // The earlier logs were closed before.
 		r.servedSizes[lastLog] = r.getCosignedSize(lastLog)
 	}
-	// A backup of an earlier history may hold a seal of which no other node knows. Only then may entries be lost.
+	// A backup of an earlier history may contain a seal of which no other node knows. Only then may entries be lost.
 	r.hadLostSeal = r.hadLostSeal || r.hasLostSeal()
 	if r.SampleChance(0.2) { // The command is interrupted.
 		if leader := r.sequencers.findLeader(); leader != nil {

@@ -94,9 +94,9 @@ func TestRoundWithoutAQuorumIsCertifiedByALaterOne(t *testing.T) {
 func TestRoundsStallAmongRandomFaults(t *testing.T) {
 	for seed := range uint64(20) {
 		result := runShaped(seed+1, nil, func(random *rand.Rand) shape {
-			drawn := sampleShape(random)
-			drawn.maxRoundDuration = 100 * time.Millisecond
-			return drawn
+			sampled := sampleShape(random)
+			sampled.maxRoundDuration = 100 * time.Millisecond
+			return sampled
 		})
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed+1, result.Violation)

@@ -84,11 +84,11 @@ type auditor struct {
 	seals          map[uint64]statement // by size, as replicas applied them
 	// allSeals also has those that a loss has replaced.
 	allSeals map[statement]bool
-	// signers holds a bit for the CA and for each mirror that has signed a statement.
+	// signers contains a bit for the CA and for each mirror that has signed a statement.
 	signers         map[statement]uint
 	signatures      map[[ed25519.SignatureSize]byte]signatureRecord
 	revocationLists map[uint64]string // the signed contents, by number
-	// signingTimes holds, by index, the true time of the first checkpoint that the CA signed with that entry.
+	// signingTimes contains, by index, the true time of the first checkpoint that the CA signed with that entry.
 	signingTimes         []time.Time
 	windows, openWindows []*signingWindow
 	lastWindows          map[leadership]*signingWindow
@@ -119,7 +119,7 @@ type expectation struct {
 	// isAtRisk means that the shard may have lost any part of the order, which may still have only one entry.
 	isAtRisk    bool
 	startTime   time.Time
-	outageCount int         // of the cluster at startTime, or -1 for an entry that must be refused
+	outageCount int         // of the cluster at startTime, or -1 for an entry that must be rejected
 	submission  *submission // nil until a shard sends an entry
 }
 

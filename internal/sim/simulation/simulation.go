@@ -24,7 +24,7 @@ type Result struct {
 	Violation error
 	// TraceHash covers the time and content of all messages, so equal hashes mean equal runs.
 	TraceHash uint64
-	// Counts holds how often each fault and each notable event occurred.
+	// Counts contains how often each fault and each notable event occurred.
 	Counts map[string]int
 }
 
@@ -42,9 +42,9 @@ func runShaped(seed uint64, logHandler slog.Handler, sampleShape func(*rand.Rand
 		result = Result{c.violation, c.TraceHash(), c.counts}
 		c.Close()
 	}()
-	drawn := sampleShape(c.Random)
-	drawn.hasArchive = seed >= FirstArchiveSeed
-	if c.build(drawn); drawn.hasArchive {
+	sampled := sampleShape(c.Random)
+	sampled.hasArchive = seed >= FirstArchiveSeed
+	if c.build(sampled); sampled.hasArchive {
 		c.runArchiveSeed(seed)
 		return result
 	}

@@ -19,7 +19,7 @@ type submission struct {
 	offeredEntry
 	// sentDeadline is the earliest of the deadline in the run and of those that follow from the validity period.
 	sentDeadline time.Time
-	// runs holds, for each run with the entry, the entries that the sequencer had not acknowledged before.
+	// runs contains, for each run with the entry, the entries that the sequencer had not acknowledged before.
 	runs           [][]*submission
 	acknowledgedAt time.Time // in true time
 	// loggedSerial is 0 until the sequencer reports the outcome. isWithheld means that it did not report the entry's hash.
@@ -27,7 +27,7 @@ type submission struct {
 	isNull, isWithheld bool
 }
 
-// submissionRecorder tells the auditor which entries a shard sends, and what the sequencer answers.
+// submissionRecorder tells the auditor which entries a shard sends, and what the sequencer returns.
 type submissionRecorder struct {
 	rpc.Caller
 	audit *auditor

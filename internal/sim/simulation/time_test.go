@@ -150,7 +150,7 @@ func TestShardWithAWrongClockExpiresNothing(t *testing.T) {
 	s.finish()
 }
 
-// A silent mirror delays the new leader's rollback check, and so the revocation, until after the cosignatures.
+// An unresponsive mirror delays the new leader's rollback check, and so the revocation, until after the cosignatures.
 func TestLateEntryIsNotCertifiedBeforeItsRevocation(t *testing.T) {
 	for latency := time.Millisecond; latency < 300*time.Millisecond; latency *= 2 {
 		t.Run(latency.String(), func(t *testing.T) { checkRevocationPrecedesCertification(t, latency) })

@@ -15,12 +15,12 @@ const (
 	maxThinkTime    = 1200 * time.Millisecond
 )
 
-// client makes a frontend's calls to the shard and checks the answers. Its machine never fails.
+// client makes a frontend's calls to the shard and checks the responses. Its machine never fails.
 type client struct {
 	*cluster
 	process *simenv.Process
 	orders  []*order
-	// activeCount is the number of calls that are not answered yet.
+	// activeCount is the number of calls that have no response yet.
 	activeCount int
 }
 

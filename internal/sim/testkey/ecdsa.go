@@ -16,7 +16,7 @@ import (
 
 const nonceCount = 1024
 
-// nonceTable holds the part of an ECDSA signature that depends on neither the key nor the message.
+// nonceTable contains the part of an ECDSA signature that depends on neither the key nor the message.
 // The signed digest selects a row, so the scalars that a verifier derives remain uniformly random.
 type nonceTable struct {
 	curve  elliptic.Curve

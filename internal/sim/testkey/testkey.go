@@ -32,7 +32,7 @@ const (
 	MLDSA87 Type = "mldsa87"
 )
 
-// Factory holds the tables that its keys share. It is safe for concurrent use.
+// Factory contains the tables that its keys share. It is safe for concurrent use.
 type Factory struct {
 	// StandardECDSA makes the same ECDSA keys sign through crypto/ecdsa, with unique nonces.
 	StandardECDSA bool

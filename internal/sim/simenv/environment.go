@@ -50,7 +50,7 @@ type Environment struct {
 type event struct {
 	time     time.Duration
 	sequence uint64
-	process  *Process // nil for an event of the world itself
+	process  *Process // nil for an event of the environment itself
 	callback func()   // nil once it is canceled
 }
 
@@ -70,7 +70,7 @@ func (h *eventHeap) Pop() any {
 	return last
 }
 
-// NewEnvironment returns a world with a reliable network. Processes log to logHandler unless it is nil.
+// NewEnvironment returns an environment with a reliable network. Processes log to logHandler unless it is nil.
 func NewEnvironment(seed uint64, logHandler slog.Handler) *Environment {
 	if logHandler == nil {
 		logHandler = slog.DiscardHandler
@@ -126,7 +126,7 @@ func (w *Environment) RunUntil(timeout time.Duration, condition func() bool) boo
 			return condition()
 		case e.callback == nil || e.process != nil && !e.process.IsAlive():
 		case e.process != nil && e.process.paused:
-			e.process.heldEvents = append(e.process.heldEvents, e)
+			e.process.delayedEvents = append(e.process.delayedEvents, e)
 		default:
 			e.callback()
 		}

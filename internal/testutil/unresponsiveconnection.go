@@ -32,15 +32,15 @@ type silencingListener struct {
 
 func (l *silencingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return silencedConnection{connection, l}, err
+	return unresponsiveConnection{connection, l}, err
 }
 
-type silencedConnection struct {
+type unresponsiveConnection struct {
 	net.Conn
 	listener *silencingListener
 }
 
-func (c silencedConnection) Write(data []byte) (int, error) {
+func (c unresponsiveConnection) Write(data []byte) (int, error) {
 	if c.listener.unresponsiveAddress.Load() == c.RemoteAddr().String() {
 		return len(data), nil
 	}

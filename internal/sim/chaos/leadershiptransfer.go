@@ -99,7 +99,7 @@ func limitLeadershipTransferTime(limit time.Duration) criterion {
 	}}
 }
 
-// limitLeaderChanges is a performance criterion, because replicas that are starved of CPU hold elections.
+// limitLeaderChanges is a performance criterion, because replicas that are starved of CPU start elections.
 func limitLeaderChanges(limit int) criterion {
 	return criterion{fmt.Sprintf("a fault changes leaders at most %d times", limit), true, func(r *Result) (bool, string) {
 		largest := 0
