@@ -34,7 +34,7 @@ func registerHandler[Request, Reply any](
 
 // newHandler returns a handler that runs two steps on the loop. synchronize calls done once the state
 // is at least as new as the request, after a linearizable read or the request's command. respond then
-// replies from that state, or returns an error without replying.
+// replies from that state, or returns the error of a failed read, which halts the replica.
 func newHandler[Request, Reply any](
 	s *Shard,
 	synchronize func(request *Request, done func(error)),
