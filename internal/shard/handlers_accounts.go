@@ -11,26 +11,35 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
-	registerHandler(s, mux, shardapi.GetAccount, synchronizeAccountRead[shardapi.AccountRequest](s), s.respondWithAccount)
+// accountHandlers serves the accounts, with their key claims, key marks and failure streaks, and the rules.
+type accountHandlers struct {
+	shard  *Shard
+	leases leaseTracker
+}
+
+func (a *accountHandlers) register(mux *rpc.Mux) {
+	a.registerFailureHandlers(mux)
+	a.registerKeyMarkHandlers(mux)
+	s := a.shard
+	registerHandler(s, mux, shardapi.GetAccount, synchronizeAccountRead[shardapi.AccountRequest](s), a.respondWithAccount)
 	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeAccountWrite[*shardapi.Account](s, state.CommandUpdateAccount),
 		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
-			return s.respondWithAccount(&shardapi.AccountRequest{ID: account.ID}, reply)
+			return a.respondWithAccount(&shardapi.AccountRequest{ID: account.ID}, reply)
 		})
 	registerHandler(s, mux, shardapi.SuspendAccount, synchronizeAccountWrite[*shardapi.SuspensionRequest](s, state.CommandSuspendAccount),
 		func(request *shardapi.SuspensionRequest, reply func(*shardapi.AccountReply, error)) error {
-			return s.respondWithAccount(&shardapi.AccountRequest{ID: request.ID}, reply)
+			return a.respondWithAccount(&shardapi.AccountRequest{ID: request.ID}, reply)
 		})
-	registerHandler(s, mux, shardapi.GetRules, synchronizeAccountRead[rpc.Empty](s), respondOffLoop(s, readRules[rpc.Empty]))
+	registerHandler(s, mux, shardapi.GetRules, synchronizeAccountRead[rpc.Empty](s), respondOffLoop(&s.reads, readRules[rpc.Empty]))
 	registerHandler(s, mux, shardapi.StoreRules, synchronizeAccountWrite[*shardapi.StoreRulesRequest](s, state.CommandStoreRules),
-		respondOffLoop(s, readRules[shardapi.StoreRulesRequest]))
+		respondOffLoop(&s.reads, readRules[shardapi.StoreRulesRequest]))
 	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeAccountRead[shardapi.KeyRequest](s),
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
-			return s.respondWithClaim(request.Thumbprint, reply)
+			return a.respondWithClaim(request.Thumbprint, reply)
 		})
-	registerHandler(s, mux, shardapi.ClaimKey, s.proposeClaim,
+	registerHandler(s, mux, shardapi.ClaimKey, a.proposeClaim,
 		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
-			return s.respondWithClaim(request.Thumbprint, reply)
+			return a.respondWithClaim(request.Thumbprint, reply)
 		})
 }
 
@@ -68,9 +77,9 @@ type claimGroup struct {
 
 // proposeClaim checks request off the loop. The result still holds when the command is applied if the same leader proposes it,
 // and has had no other request for that key meanwhile. The ID of a new account is random, so only requests for its key have it.
-func (s *Shard) proposeClaim(request *shardapi.ClaimRequest, done func(error)) {
-	l, propose := s.leader, synchronizeAccountWrite[*shardapi.ClaimRequest](s, state.CommandClaimKey)
-	if request.IsChecked = false; l == nil || s.checkHistory() != nil { // Lost accounts may yet be restored.
+func (a *accountHandlers) proposeClaim(request *shardapi.ClaimRequest, done func(error)) {
+	l, propose := a.shard.leader, synchronizeAccountWrite[*shardapi.ClaimRequest](a.shard, state.CommandClaimKey)
+	if request.IsChecked = false; l == nil || a.shard.checkHistory() != nil { // Lost accounts may yet be restored.
 		propose(request, done)
 		return
 	}
@@ -85,7 +94,7 @@ func (s *Shard) proposeClaim(request *shardapi.ClaimRequest, done func(error)) {
 		done(err)
 	}
 	succeeds := false
-	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
+	a.shard.reads.queueRead(&a.shard.reads.pointReads, func(reader writebuffer.Reader) (err error) {
 		succeeds, err = state.CheckClaim(reader, request)
 		return err
 	}, func(err error) {
@@ -98,13 +107,14 @@ func (s *Shard) proposeClaim(request *shardapi.ClaimRequest, done func(error)) {
 	})
 }
 
-func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
-	return respondOffLoop(s, func(reader writebuffer.Reader, thumbprint *shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
+func (a *accountHandlers) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
+	return respondOffLoop(&a.shard.reads, func(reader writebuffer.Reader, thumbprint *shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
 		return state.GetKeyClaim(reader, *thumbprint)
 	})(&thumbprint, reply)
 }
 
-func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
+func (a *accountHandlers) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
+	s := a.shard
 	id, result := request.ID, &shardapi.AccountReply{RuleVersion: s.state.GetMetadata().RuleVersion}
 	if request.WithDiversions {
 		result.Diversions = s.state.ListDiversions()
@@ -119,20 +129,28 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 			reply(nil, err)
 			return
 		}
-		s.leases.release(result.Account, func() { reply(result, nil) })
+		a.leases.release(result.Account, func() { reply(result, nil) })
 	}
-	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
+	s.reads.queueRead(&s.reads.pointReads, func(reader writebuffer.Reader) (err error) {
 		result.Account, err = state.GetAccount(reader, id)
 		return err
 	}, release)
 	return nil
 }
 
-func (s *Shard) registerKeyMarkHandlers(mux *rpc.Mux) {
-	registerHandler(s, mux, shardapi.ListKeys, synchronizeAccountRead[shardapi.KeyCursor](s), respondOffLoop(s, state.ListKeys))
-	registerHandler(s, mux, shardapi.GetKeyMark, synchronizeAccountRead[shardapi.KeyMarkRequest](s), respondOffLoop(s, state.GetKeyMark))
+func (a *accountHandlers) registerKeyMarkHandlers(mux *rpc.Mux) {
+	s := a.shard
+	registerHandler(s, mux, shardapi.ListKeys, synchronizeAccountRead[shardapi.KeyCursor](s), respondOffLoop(&s.reads, state.ListKeys))
+	registerHandler(s, mux, shardapi.GetKeyMark, synchronizeAccountRead[shardapi.KeyMarkRequest](s), respondOffLoop(&s.reads, state.GetKeyMark))
 	registerHandler(s, mux, shardapi.MarkKeys, synchronizeAccountWrite[*shardapi.MarkKeysRequest](s, state.CommandMarkKeys),
 		respondWith(func(request *shardapi.MarkKeysRequest) (*shardapi.KeyCursor, error) {
 			return state.GetKeyCursor(s.replica.BufferedState(), request.Source)
 		}))
+}
+
+func (a *accountHandlers) registerFailureHandlers(mux *rpc.Mux) {
+	s := a.shard
+	registerHandler(s, mux, shardapi.RecordFailure, synchronizeAccountWrite[*shardapi.FailureRequest](s, state.CommandRecordFailure), respondEmpty)
+	registerHandler(s, mux, shardapi.ListStreaks, synchronizeAccountRead[shardapi.StreakSelection](s), respondOffLoop(&s.reads, state.ListStreaks))
+	registerHandler(s, mux, shardapi.DeleteStreaks, synchronizeAccountWrite[*shardapi.StreakSelection](s, state.CommandDeleteStreaks), respondEmpty)
 }

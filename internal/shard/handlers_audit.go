@@ -12,8 +12,16 @@ import (
 // maxSearchCount bounds the audit queries in progress, each of which has a goroutine and a page in memory.
 const maxSearchCount = 16
 
-// registerAuditHandlers serves the trail under the same condition as the accounts, because it too may be that of old disks.
-func (s *Shard) registerAuditHandlers(mux *rpc.Mux) {
+// auditHandlers serves the audit trails.
+type auditHandlers struct {
+	shard *Shard
+	// searchCount is the number of queries in progress.
+	searchCount int
+}
+
+// register serves the trail under the same condition as the accounts, because it too may be that of old disks.
+func (a *auditHandlers) register(mux *rpc.Mux) {
+	s := a.shard
 	appendRecords := newHandler(s, synchronizeAccountWrite[*audit.AppendRequest](s, state.CommandAppendAudit),
 		respondWith(func(*audit.AppendRequest) (*rpc.Empty, error) { return &rpc.Empty{}, nil }))
 	audit.Append.Handle(mux, func(request *audit.AppendRequest, reply func(*rpc.Empty, error)) {
@@ -23,23 +31,23 @@ func (s *Shard) registerAuditHandlers(mux *rpc.Mux) {
 		}
 		appendRecords(request, reply)
 	})
-	registerHandler(s, mux, audit.Find, synchronizeAccountRead[audit.FindRequest](s), s.respondToSearch)
+	registerHandler(s, mux, audit.Find, synchronizeAccountRead[audit.FindRequest](s), a.respondToSearch)
 }
 
 // respondToSearch gives each query a read queue of its own, so that it delays no other read.
-func (s *Shard) respondToSearch(request *audit.FindRequest, reply func(*audit.Page, error)) error {
+func (a *auditHandlers) respondToSearch(request *audit.FindRequest, reply func(*audit.Page, error)) error {
 	switch {
 	case request.Trail >= audit.TrailCount:
 		reply(nil, fmt.Errorf("%w: audit trail %d is unknown", rpc.ErrRejected, request.Trail))
-	case s.searchCount >= maxSearchCount:
-		reply(nil, fmt.Errorf("%w: %d audit queries are in progress", rpc.ErrOverloaded, s.searchCount))
+	case a.searchCount >= maxSearchCount:
+		reply(nil, fmt.Errorf("%w: %d audit queries are in progress", rpc.ErrOverloaded, a.searchCount))
 	default:
-		s.searchCount++
-		readPage := s.state.Trails.StartSearch(request)
-		queueSnapshotRead(s, new(readQueue), func(_ *state.State, snapshot writebuffer.Reader) (*audit.Page, error) {
+		a.searchCount++
+		readPage := a.shard.state.Trails.StartSearch(request)
+		queueSnapshotRead(&a.shard.reads, new(readQueue), func(_ *state.State, snapshot writebuffer.Reader) (*audit.Page, error) {
 			return readPage(snapshot)
 		}, func(page *audit.Page, err error) {
-			s.searchCount--
+			a.searchCount--
 			reply(page, err)
 		})
 	}

@@ -44,7 +44,7 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *shardapi.OrderLimits) error {
 	order := &command.Order
 	if existing, _, err := l.state.Orders.Get(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
-		return l.reportReadError(err) // The request is a repetition.
+		return reportReadError(l.replica, err) // The request is a repetition.
 	}
 	demands := l.state.Renewals.SelectExemption(order, limits, l.stampTime)
 	for _, demand := range limits.QuotaRequests {
@@ -70,7 +70,7 @@ func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
 	}
 	order, stage, err := l.state.Orders.Get(l.replica.BufferedState(), request.Issuance.Order)
 	if order == nil || stage >= shardapi.FinalizationSequenced {
-		return l.reportReadError(err)
+		return reportReadError(l.replica, err)
 	}
 	return deniedError{&shardapi.Denial{Rejection: refusal}}
 }

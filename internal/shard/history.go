@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/state"
@@ -41,49 +43,64 @@ type historyCheck struct {
 // loggedPositions is indexed by CA. An element is nil until its sequencer has answered.
 type loggedPositions [shardapi.MaxCACount]*sequencerapi.ShardPosition
 
-// isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused.
-func (s *Shard) isHistoryChecked() bool {
-	id, _ := s.replica.GetHistory()
-	return id == s.state.GetMetadata().CheckedHistoryID
+// historyChecker runs the historyCheck of a replica, and decides what the replica may serve meanwhile.
+type historyChecker struct {
+	config  *Config
+	loop    eventloop.Loop
+	logger  *slog.Logger
+	replica *raftgroup.Replica
+	state   *state.State
+	check   *historyCheck // nil once the history is checked
 }
 
-// GetCheckedHistoryID implements raftgroup.HistoryChecker.
-func (s *Shard) GetCheckedHistoryID() uint64 { return s.state.GetMetadata().CheckedHistoryID }
+// isChecked reports whether the sequence numbers of the group's current history are known to be unused.
+func (h *historyChecker) isChecked() bool {
+	id, _ := h.replica.GetHistory()
+	return id == h.state.GetMetadata().CheckedHistoryID
+}
 
-// isHistoryConfirmed reports whether the WAL archive vouches for all that followed a check by this format version.
-func (s *Shard) isHistoryConfirmed() bool {
-	return s.state.GetMetadata().HasFinalCopy && s.replica.IsHistoryConfirmed(s.state.GetMetadata().CheckedHistoryID)
+// isConfirmed reports whether the WAL archive vouches for all that followed a check by this format version.
+func (h *historyChecker) isConfirmed() bool {
+	return h.state.GetMetadata().HasFinalCopy && h.replica.IsHistoryConfirmed(h.state.GetMetadata().CheckedHistoryID)
 }
 
 // checkSequenceNumbers returns an error while the log may contain finalizations that the shard has lost.
-func (s *Shard) checkSequenceNumbers() error {
-	if s.isHistoryChecked() {
+func (h *historyChecker) checkSequenceNumbers() error {
+	if h.isChecked() {
 		return nil
 	}
 	return errHistoryUnchecked
 }
 
-// checkHistory returns an error while the accounts of a leader may be those of old disks.
-func (s *Shard) checkHistory() error {
-	if check := s.historyCheck; s.leader == nil || s.isHistoryChecked() || check != nil && check.hasFailed && s.isHistoryConfirmed() {
+// checkAccounts returns an error while the accounts of a leader may be those of old disks.
+func (h *historyChecker) checkAccounts() error {
+	if check := h.check; h.isChecked() || check != nil && check.hasFailed && h.isConfirmed() {
 		return nil
 	}
 	return errHistoryUnchecked
+}
+
+// checkHistory is historyChecker.checkAccounts on a leader. A follower rejects the request by itself, and names the leader.
+func (s *Shard) checkHistory() error {
+	if s.leader == nil {
+		return nil
+	}
+	return s.history.checkAccounts()
 }
 
 // describeLoss returns what a sequencer has of the shard's current or a later epoch and the shard lacks, or "".
-func (s *Shard) describeLoss(check *historyCheck) (loss string) {
+func (h *historyChecker) describeLoss(check *historyCheck) (loss string) {
 	for caIndex, logged := range check.logged {
 		if logged != nil && loss == "" {
-			loss = s.describeStreamLoss(s.state.Streams.GetOpen(caIndex), logged)
+			loss = h.describeStreamLoss(h.state.Streams.GetOpen(caIndex), logged)
 		}
 	}
 	return loss
 }
 
 // findUnknownLostLog returns the number of a log that a sequencer has lost without the state's knowledge, or 0.
-func (s *Shard) findUnknownLostLog(positions *loggedPositions) uint16 {
-	for caIndex, known := range s.state.ListLostLogNumbers(len(s.config.Sequencers)) {
+func (h *historyChecker) findUnknownLostLog(positions *loggedPositions) uint16 {
+	for caIndex, known := range h.state.ListLostLogNumbers(len(h.config.Sequencers)) {
 		if logged := positions[caIndex]; logged != nil && logged.LostLogNumber > known {
 			return logged.LostLogNumber
 		}
@@ -91,53 +108,53 @@ func (s *Shard) findUnknownLostLog(positions *loggedPositions) uint16 {
 	return 0
 }
 
-func (s *Shard) describeStreamLoss(own state.Stream, logged *sequencerapi.ShardPosition) string {
+func (h *historyChecker) describeStreamLoss(own state.Stream, logged *sequencerapi.ShardPosition) string {
 	switch accounts := logged.Accounts; {
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
-	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && s.isMissingCopy(accounts):
+	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && h.isMissingCopy(accounts):
 		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas lack", accounts.Index, accounts.Term)
 	}
 	return ""
 }
 
-// CheckServing implements raftgroup.ServingChecker.
-func (s *Shard) CheckServing() string {
-	if s.isHistoryChecked() {
-		s.historyCheck = nil
+// advanceCheck takes the next step of the check, and returns why the replica must not serve, or "". l is nil on a follower.
+func (h *historyChecker) advanceCheck(l *leader) string {
+	if h.isChecked() {
+		h.check = nil
 		return ""
 	}
-	id, isOverridden := s.replica.GetHistory()
-	if s.historyCheck == nil || s.historyCheck.historyID != id {
-		s.historyCheck = &historyCheck{historyID: id}
+	id, isOverridden := h.replica.GetHistory()
+	if h.check == nil || h.check.historyID != id {
+		h.check = &historyCheck{historyID: id}
 	}
-	switch check := s.historyCheck; {
-	case !isOverridden && s.describeLoss(check) != "":
-		return s.describeLoss(check) + ", so " + raftgroup.OverrideAdvice
-	case !isOverridden && s.findUnknownLostLog(&check.logged) != 0:
+	switch check := h.check; {
+	case !isOverridden && h.describeLoss(check) != "":
+		return h.describeLoss(check) + ", so " + raftgroup.OverrideAdvice
+	case !isOverridden && h.findUnknownLostLog(&check.logged) != 0:
 		return fmt.Sprintf("the sequencer has lost its records of log %d and cannot confirm that this shard has all changes of its accounts, so %s",
-			s.findUnknownLostLog(&check.logged), raftgroup.OverrideAdvice)
+			h.findUnknownLostLog(&check.logged), raftgroup.OverrideAdvice)
 	case check.inFlight:
-	case len(s.listUnresponsiveCAs(check)) > 0:
-		s.fetchLoggedPositions(check)
-	case s.describeLoss(check) == "":
-		if s.leader != nil {
-			s.leader.completeHistoryCheck(id, &check.logged)
+	case len(h.listUnresponsiveCAs(check)) > 0:
+		h.fetchLoggedPositions(check)
+	case h.describeLoss(check) == "":
+		if l != nil {
+			l.completeHistoryCheck(id, &check.logged)
 		}
 		return ""
-	default:
-		s.skipUsedEpoch(check)
+	case l != nil:
+		h.skipUsedEpoch(check)
 	}
-	if !isOverridden && !s.isHistoryConfirmed() {
+	if !isOverridden && !h.isConfirmed() {
 		return "waiting for the sequencer or the WAL archive to confirm that the shard has lost no data"
 	}
 	return ""
 }
 
 // listUnresponsiveCAs returns the indexes of the active CAs whose position check lacks.
-func (s *Shard) listUnresponsiveCAs(check *historyCheck) (caIndexes []int) {
-	for caIndex, sequencer := range s.config.Sequencers {
+func (h *historyChecker) listUnresponsiveCAs(check *historyCheck) (caIndexes []int) {
+	for caIndex, sequencer := range h.config.Sequencers {
 		if sequencer.Caller != nil && check.logged[caIndex] == nil {
 			caIndexes = append(caIndexes, caIndex)
 		}
@@ -145,14 +162,14 @@ func (s *Shard) listUnresponsiveCAs(check *historyCheck) (caIndexes []int) {
 	return caIndexes
 }
 
-func (s *Shard) fetchLoggedPositions(check *historyCheck) {
+func (h *historyChecker) fetchLoggedPositions(check *historyCheck) {
 	check.inFlight = true
-	caIndexes, request := s.listUnresponsiveCAs(check), &sequencerapi.ShardRequest{Shard: s.config.Number}
+	caIndexes, request := h.listUnresponsiveCAs(check), &sequencerapi.ShardRequest{Shard: h.config.Number}
 	awaitedCount := len(caIndexes)
 	var failures error
 	for _, caIndex := range caIndexes {
-		sequencerapi.GetShardPosition.Go(s.config.Sequencers[caIndex].Caller, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
-			s.loop.Post(func() {
+		sequencerapi.GetShardPosition.Go(h.config.Sequencers[caIndex].Caller, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
+			h.loop.Post(func() {
 				if failures = errors.Join(failures, err); err == nil {
 					check.logged[caIndex] = logged
 				}
@@ -161,7 +178,7 @@ func (s *Shard) fetchLoggedPositions(check *historyCheck) {
 				}
 				// A halted sequencer refuses as an overloaded one does, and its archive may have been rolled back with the shard's.
 				if check.hasFailed = failures != nil && !errors.Is(failures, rpc.ErrOverloaded); failures != nil {
-					s.loop.After(retryDelay, func() { check.inFlight = false })
+					h.loop.After(retryDelay, func() { check.inFlight = false })
 					return
 				}
 				check.inFlight = false
@@ -179,7 +196,7 @@ func (l *leader) pollLostLog(caIndex int) {
 		l.after(lostLogInterval/time.Duration(len(l.config.Sequencers)), func() { l.pollLostLog(caIndex + 1) })
 	}
 	sequencer := l.config.Sequencers[caIndex].Caller
-	if !l.isHistoryChecked() || sequencer == nil {
+	if !l.history.isChecked() || sequencer == nil {
 		repeat(nil)
 		return
 	}
@@ -187,7 +204,7 @@ func (l *leader) pollLostLog(caIndex int) {
 	sequencerapi.GetShardPosition.Go(sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		l.after(0, func() {
 			var positions loggedPositions
-			if positions[caIndex] = logged; err != nil || l.findUnknownLostLog(&positions) == 0 {
+			if positions[caIndex] = logged; err != nil || l.history.findUnknownLostLog(&positions) == 0 {
 				repeat(err)
 				return
 			}
@@ -231,17 +248,14 @@ func (l *leader) completeHistoryCheck(historyID uint64, logged *loggedPositions)
 	})
 }
 
-// skipUsedEpoch starts another epoch if a lost history has used the current one.
-func (s *Shard) skipUsedEpoch(check *historyCheck) {
-	if s.leader == nil {
-		return
-	}
+// skipUsedEpoch starts another epoch if a lost history has used the current one. Only a leader calls it.
+func (h *historyChecker) skipUsedEpoch(check *historyCheck) {
 	check.inFlight = true
-	s.loop.Post(func() {
-		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
-			if check.inFlight = false; err == nil && !s.isHistoryChecked() && s.describeLoss(check) != "" {
-				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.Streams.GetOpen(0).Epoch)
-				s.replica.RepeatOverride()
+	h.loop.Post(func() {
+		h.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
+			if check.inFlight = false; err == nil && !h.isChecked() && h.describeLoss(check) != "" {
+				h.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", h.state.Streams.GetOpen(0).Epoch)
+				h.replica.RepeatOverride()
 			}
 		})
 	})

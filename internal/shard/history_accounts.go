@@ -13,10 +13,10 @@ import (
 // copy, and after an override fetches the missing records.
 
 // isMissingCopy reports whether the sequencer's copy at position may have changes that the state lacks.
-func (s *Shard) isMissingCopy(position sequencerapi.CopyPosition) bool {
-	own, entry := s.state.GetMetadata(), sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
-	return !own.HasFinalCopy && (s.replica.IsMissingEntry(position.Term, position.Index) ||
-		position.IsAfter(own.CopyPosition) && entry.IsAfter(own.CheckedEnd) && s.replica.IsTermForgotten(position.Term))
+func (h *historyChecker) isMissingCopy(position sequencerapi.CopyPosition) bool {
+	own, entry := h.state.GetMetadata(), sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
+	return !own.HasFinalCopy && (h.replica.IsMissingEntry(position.Term, position.Index) ||
+		position.IsAfter(own.CopyPosition) && entry.IsAfter(own.CheckedEnd) && h.replica.IsTermForgotten(position.Term))
 }
 
 // recordCheckedEnd commits metadata.CheckedEnd, before further restarts make the lineage forget it.
@@ -34,7 +34,7 @@ func (l *leader) recordCheckedEnd() {
 // is checked, so after a failure any leader may start again from the first page.
 func (l *leader) restoreAccounts(stored sequencerapi.CopyPosition, done func(error)) {
 	own, sequencer := l.state.GetMetadata().CopyPosition, l.config.Sequencers[0].Caller
-	if !stored.IsAfter(own) || sequencer == nil || !l.isMissingCopy(stored) {
+	if !stored.IsAfter(own) || sequencer == nil || !l.history.isMissingCopy(stored) {
 		done(nil)
 		return
 	}
@@ -54,7 +54,7 @@ func (l *leader) restorePages(sequencer rpc.Caller, request *sequencerapi.Accoun
 		}
 		l.after(0, func() {
 			if err == nil { // The state is at least as new as a copy of one of its own positions.
-				page.Records = slices.DeleteFunc(page.Records, func(record sequencerapi.AccountRecord) bool { return !l.isMissingCopy(record.Position) })
+				page.Records = slices.DeleteFunc(page.Records, func(record sequencerapi.AccountRecord) bool { return !l.history.isMissingCopy(record.Position) })
 			}
 			if err != nil || len(page.Records) == 0 {
 				continueRestore(err)

@@ -109,5 +109,5 @@ func (l *leader) releaseWaiters() {
 		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: held.order}, held.reply)
 		return readError == nil
 	})
-	_ = l.reportReadError(readError) // This ends the leadership, which answers the remaining waiters.
+	_ = reportReadError(l.replica, readError) // This ends the leadership, which answers the remaining waiters.
 }

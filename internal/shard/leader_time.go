@@ -48,7 +48,7 @@ func (l *leader) startEra(now time.Time) {
 func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
 	started, err := l.state.DescribeLayout(l.replica.BufferedState(), now)
 	if err != nil {
-		done(l.reportReadError(err))
+		done(reportReadError(l.replica, err))
 		return
 	}
 	l.proposedTime = now
@@ -103,7 +103,7 @@ func (l *leader) selectStamp(id shardapi.OrderID) (time.Time, error) {
 	}
 	order, _, err := l.state.Orders.Get(l.replica.BufferedState(), id)
 	if order == nil {
-		return l.stampTime, l.reportReadError(err)
+		return l.stampTime, reportReadError(l.replica, err)
 	}
 	return l.state.GetOrderTime(order, l.stampTime), nil
 }

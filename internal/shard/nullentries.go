@@ -66,7 +66,7 @@ func (l *leader) findNullEntries(pending state.Stream, spans []sequencerapi.Span
 			position := shardapi.Position{Epoch: pending.Epoch, Sequence: result.End + uint64(offset)}
 			serial, err := l.state.Streams.FindSerial(l.replica.BufferedState(), position)
 			if err != nil && !errors.Is(err, state.ErrSpanDeleted) {
-				return nil, l.reportReadError(err)
+				return nil, reportReadError(l.replica, err)
 			}
 			if serial == reported.FirstSerial+mtc.Serial(offset) {
 				result.NullSequences = append(result.NullSequences, position.Sequence)

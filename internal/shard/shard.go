@@ -31,42 +31,43 @@ type Config struct {
 
 // Shard is one replica of a shard. Unless a method says otherwise, it must be called on the loop.
 type Shard struct {
-	config       Config
-	loop         eventloop.Loop
-	logger       *slog.Logger
-	replica      *raftgroup.Replica
-	metrics      *metrics
-	state        *state.State
-	buffer       *writebuffer.Buffer // of the loaded state
-	leases       leaseTracker
-	leader       *leader // nil unless this replica leads
-	historyCheck *historyCheck
+	config  Config
+	loop    eventloop.Loop
+	logger  *slog.Logger
+	replica *raftgroup.Replica
+	metrics *metrics
+	state   *state.State
+	buffer  *writebuffer.Buffer // of the loaded state
+	leader  *leader             // nil unless this replica leads
+
+	history  historyChecker
+	reads    readScheduler
+	accounts accountHandlers
+	audit    auditHandlers
+
 	// isBacklogStalled is set while a sequencer accepts runs after submitter.outcomeDeadline.
 	isBacklogStalled atomic.Bool
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	// Older orders have their own queue, so that they delay no step of a new one.
-	pointReads, orderReads readQueue
-	// searchCount is the number of audit queries in progress.
-	searchCount int
-	// queuedCount is the number of requests that wait for the loop or for a read.
-	queuedCount atomic.Int64
-	stopwatch   retention.Stopwatch // extends state.GetAges
-	command     []byte              // the buffer in which propose encodes
+	stopwatch  retention.Stopwatch // extends state.GetAges
+	command    []byte              // the buffer in which propose encodes
 }
 
 // Start starts a replica, which joins its group in the background.
 func Start(config Config) (*Shard, error) {
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer, config.Raft.Loop.Now())}
 	s.metrics.activity.Serve(config.Raft.Mux)
-	s.leases.loop = s.loop
-	s.state = state.New(config.Number, state.Observer{OnAccountRestricted: s.leases.withholdAccount, OnOrderCreated: s.prefetchSources})
+	s.accounts = accountHandlers{shard: s, leases: leaseTracker{loop: s.loop}}
+	s.audit = auditHandlers{shard: s}
+	s.state = state.New(config.Number, state.Observer{OnAccountRestricted: s.accounts.leases.withholdAccount, OnOrderCreated: s.reads.prefetchSources})
 	config.Raft.StateMachine = s
 	config.Raft.DeferCommitNotices, config.Raft.DeferSpareFollowers = true, true
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
 		return nil, err
 	}
+	s.history = historyChecker{config: &s.config, loop: s.loop, logger: s.logger, replica: s.replica, state: s.state}
+	s.reads = readScheduler{loop: s.loop, replica: s.replica, state: s.state}
 	s.registerHandlers(config.Raft.Mux)
 	s.loop.After(state.ExpiryInterval, s.proposeExpiry)
 	return s, nil
@@ -89,7 +90,7 @@ func (s *Shard) SetBuffer(buffer *writebuffer.Buffer) { s.buffer = buffer }
 
 // Load implements raftgroup.StateMachine.
 func (s *Shard) Load(pebble.Reader) error {
-	s.leases.withholdAll()
+	s.accounts.leases.withholdAll()
 	defer s.stopwatch.Observe(s.state.GetAges(), s.loop.Monotonic)
 	return s.state.Load(s.buffer)
 }
@@ -131,3 +132,9 @@ func (s *Shard) proposeAt(kind byte, stamp time.Time, message msgp.Marshaler, do
 	}
 	s.replica.Propose(s.command, done)
 }
+
+// CheckServing implements raftgroup.ServingChecker.
+func (s *Shard) CheckServing() string { return s.history.advanceCheck(s.leader) }
+
+// GetCheckedHistoryID implements raftgroup.HistoryChecker.
+func (s *Shard) GetCheckedHistoryID() uint64 { return s.state.GetMetadata().CheckedHistoryID }

@@ -81,7 +81,7 @@ func (s *submitter) resume() {
 
 func (s *submitter) submitRun() {
 	backlog := s.state.Streams.FindBacklog(s.caIndex)
-	if s.submitting || s.getSequencer().Caller == nil || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
+	if s.submitting || s.getSequencer().Caller == nil || backlog.Certified == backlog.Next || !s.history.isChecked() {
 		return
 	}
 	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified, DecidedSequence: backlog.Certified}
@@ -92,7 +92,7 @@ func (s *submitter) submitRun() {
 		return
 	}
 	isFull, err := s.fillRun(run, backlog.Next)
-	if s.reportReadError(err) != nil {
+	if reportReadError(s.replica, err) != nil {
 		return
 	}
 	if s.loop.CheckClock() == nil {
@@ -151,7 +151,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 
 func (s *submitter) awaitOutcome() {
 	backlog := s.state.Streams.FindBacklog(s.caIndex)
-	if s.awaiting || s.getSequencer() == (Sequencer{}) || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
+	if s.awaiting || s.getSequencer() == (Sequencer{}) || backlog.Certified == backlog.Next || !s.history.isChecked() {
 		return
 	}
 	s.awaiting = true
@@ -244,7 +244,7 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*stat
 			return true
 		})
 		if err != nil || len(hashes) > 0 {
-			return nil, nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
+			return nil, nil, errors.Join(reportReadError(s.replica, err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
 		}
 		command.Spans = append(command.Spans, state.Span{FirstSequence: next, Count: count, FirstSerial: reported.FirstSerial})
 		next += count

@@ -15,12 +15,12 @@ func listRecoveryMutations() []mutation {
 		},
 		{"shard's position unchecked", "shard/history.go", "own.Next)) > 0:", "own.Next)) > 0 && false:", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
 		{
-			"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()",
-			`if check.logged[0].Epoch, check.logged[0].NextSequence = 0, 0; s.describeLoss(check) != "" { s.replica.RepeatOverride() }`,
+			"used epoch not skipped", "shard/history.go", "h.replica.RepeatOverride()",
+			`if check.logged[0].Epoch, check.logged[0].NextSequence = 0, 0; h.describeLoss(check) != "" { h.replica.RepeatOverride() }`,
 			".", "TestRepeatedRestoreFromOneBackup", "I5 violated",
 		},
-		{"later finalizations hide a loss", "shard/handlers.go", "s.checkSequenceNumbers()", "s.checkHistory()", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
-		{"unconfirmed shard serves accounts", "shard/history.go", "check.hasFailed && s.isHistoryConfirmed()", "check.hasFailed", ".", "TestShardWithoutItsArchive", "served an account"},
+		{"later finalizations hide a loss", "shard/handlers_orders.go", "s.history.checkSequenceNumbers()", "s.checkHistory()", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
+		{"unconfirmed shard serves accounts", "shard/history.go", "check.hasFailed && h.isConfirmed()", "check.hasFailed", ".", "TestShardWithoutItsArchive", "served an account"},
 		{"accounts of format version 2 not fetched", "shard/history_accounts.go", "if !stored.IsAfter(own) ||", "if true ||", "../../shard", "TestBackupOfFormatVersion2", "expected a deactivated one"},
 		{
 			"deleted log taken for an old one", "raftgroup/session.go", "s.last.Index < r.appliedBeforeDeletion", "false",
