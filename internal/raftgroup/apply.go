@@ -2,29 +2,80 @@ package raftgroup
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
+// applier loads the state machine and applies entries to it. Apart from the installation of a snapshot, nothing else
+// advances session.applied.
+type applier struct {
+	session *session
+
+	isRepairing      bool // Load has found the external state behind the state database
+	failedFetchCount int  // of that repair
+	bufferFlush      bufferFlush
+}
+
+// startStateMachine loads the state machine, after it has repaired its external state if need be.
+func (a *applier) startStateMachine() {
+	s := a.session
+	err := s.state.loadMachine(s.config.StateMachine)
+	external, ok := s.config.StateMachine.(ExternalState)
+	if a.isRepairing = ok && errors.Is(err, ErrExternalBehind); !a.isRepairing {
+		s.replica.recovery.observeStateLoaded()
+		if a.checkLoad(err) {
+			s.after(minScrubInterval, s.scrubber.scrubTable)
+			s.tick()
+		}
+		return
+	}
+	s.config.Logger.Warn("repairing external state", "error", err)
+	s.replica.override.finish(makeOverrideError(err.Error()))
+	external.FetchExternal(raft.None, s.state.Pebble, func(err error) {
+		if storage.IsCorruption(err) || storage.IsTransient(err) {
+			s.fail(err)
+		} else if err != nil {
+			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
+			if a.failedFetchCount++; a.failedFetchCount%unhealthyCountPerRepair == 0 && !s.replica.recovery.hasReplacedState {
+				s.replica.recovery.replaceDiskFromArchive(func() bool { return !s.detached && a.isRepairing })
+			}
+		}
+		s.after(minReopenDelay, a.startStateMachine)
+	})
+}
+
+// checkLoad fails the session if the state machine's Load has returned an error, and reports whether the session continues.
+func (a *applier) checkLoad(err error) (ok bool) {
+	s := a.session
+	if err != nil {
+		s.fail(fmt.Errorf("loading the state at index %d: %w", s.applied.Position.Index, err))
+	}
+	return !s.detached
+}
+
 // applyAndComplete applies an entry that is released and durable in the log, and answers the requests that waited for it.
-func (s *session) applyAndComplete(entry *raftpb.Entry) (ok bool) {
-	results, err := s.applyEntry(entry)
+func (a *applier) applyAndComplete(entry *raftpb.Entry) (ok bool) {
+	s := a.session
+	results, err := a.applyEntry(entry)
 	if err != nil {
 		s.fail(fmt.Errorf("applying entry %v: %w", wal.GetPosition(entry), err))
 		return false
 	}
-	s.adoptMembership(s.applied.Membership)
+	s.voters.adoptMembership(s.applied.Membership)
 	s.proposals.completePending(results)
 	return !s.detached
 }
 
-func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
+func (a *applier) applyEntry(entry *raftpb.Entry) (results []any, err error) {
+	s := a.session
 	kind, payload, err := wal.ParseEntry(entry.GetData())
 	if err != nil {
 		return nil, err
@@ -42,9 +93,9 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 		switch kind {
 		case wal.EntryEmpty:
 		case wal.EntryCommands:
-			results, err = s.applyCommands(batch, payload)
+			results, err = a.applyCommands(batch, payload)
 		case wal.EntryOverride:
-			err = s.applyOverride(batch, payload, &applied)
+			err = a.applyOverride(batch, payload, &applied)
 		case wal.EntryMembership:
 			applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
 		case wal.EntrySuspend, wal.EntryResume, wal.EntryGeneration:
@@ -58,13 +109,14 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 		return nil, err
 	}
 	if startsHistory || applied.Override != s.applied.Override {
-		s.flushAppliedRecord()
+		a.flushAppliedRecord()
 	}
 	s.applied = applied
-	return results, s.flushFullBuffer()
+	return results, a.flushFullBuffer()
 }
 
-func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []any, err error) {
+func (a *applier) applyCommands(batch *pebble.Batch, payload []byte) (results []any, err error) {
+	s := a.session
 	commandCount := 0
 	for ; len(payload) > 0; commandCount++ {
 		var command []byte
@@ -104,7 +156,7 @@ func (r *appliedRecord) applyArchiveMark(entry *raftpb.Entry) error {
 	return nil
 }
 
-func (s *session) applyOverride(batch *pebble.Batch, payload []byte, applied *appliedRecord) error {
+func (a *applier) applyOverride(batch *pebble.Batch, payload []byte, applied *appliedRecord) error {
 	number, _ := binary.Uvarint(payload)
 	if number <= applied.Override {
 		return nil // Two successive leaders proposed the same override.
@@ -113,8 +165,14 @@ func (s *session) applyOverride(batch *pebble.Batch, payload []byte, applied *ap
 	if applied.Lineage = slices.Clone(applied.Lineage); len(applied.Lineage) > 0 {
 		applied.Lineage[len(applied.Lineage)-1].Overridden = true
 	}
-	if observer, ok := s.config.StateMachine.(OverrideObserver); ok {
+	if observer, ok := a.session.config.StateMachine.(OverrideObserver); ok {
 		return observer.ApplyOverride(batch)
 	}
 	return nil
+}
+
+// flushAppliedRecord makes the start of a history durable, so that the replica reports it after a crash.
+func (a *applier) flushAppliedRecord() {
+	s := a.session
+	s.runWork(s.state.flushUnlessClosed, func() {})
 }

@@ -431,7 +431,7 @@ func TestLeaderWithASlowDiskLinksItsEntriesToItsWholeLog(t *testing.T) {
 	followers[0].MinWorkLatency = 0
 	g.Run(leaseTicks * tickInterval)
 	s := followers[0].replica.session
-	s.post(s.campaign)
+	s.post(s.election.campaign)
 	g.commit(3)
 	if s = g.findLeader().replica.session; s.applied.Checksum != s.proposals.link {
 		t.Errorf("the chained checksum is %x, expected %x", s.applied.Checksum, s.proposals.link)

@@ -247,7 +247,7 @@ func (a *archiver) locateHead() {
 		s.archiveHealth.isReachable = true
 		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
 		if s.proposals.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{}) {
-			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.last.Index
+			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.tail.last.Index
 		} else {
 			a.waitTicks = archiveRetryTicks
 		}
@@ -302,7 +302,7 @@ func (a *archiver) startGeneration(cause string, keepsPrevious bool) {
 	s.config.Logger.Warn("starting a new generation of the archive", "cause", cause, "generation", a.record.Generation)
 	s.archiveHealth.cause, a.generationCause = cause, cmp.Or(a.generationCause, cause)
 	a.unfinishedGeneration = a.record.Generation
-	a.phase, a.generation, a.nextIndex, a.requiredIndex = phaseAppending, a.record.Generation, s.last.Index, s.last.Index
+	a.phase, a.generation, a.nextIndex, a.requiredIndex = phaseAppending, a.record.Generation, s.tail.last.Index, s.tail.last.Index
 }
 
 // proposeGeneration bases the number on the term, which exceeds those of lost histories, even if the archive is unreachable.
@@ -362,6 +362,12 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 	})
 }
 
+// requestConfirmation makes the archiver check the head with a call that starts from now on, and returns that call's number.
+func (a *archiver) requestConfirmation() (callNumber uint64) {
+	a.awaitedCall = a.callCount + 1
+	return a.awaitedCall
+}
+
 // confirmHead follows a call that left the archive with all entries that were committed at its start, and with no others.
 func (a *archiver) confirmHead() {
 	s := a.session
@@ -385,11 +391,8 @@ func (a *archiver) isArchiveAwaited() bool {
 		max(a.ageTicks, s.archiveHealth.failedTicks) < suspensionTicks
 }
 
-func (s *session) getArchiveStatus() ArchiveStatus {
-	a := s.archiver
-	if a == nil {
-		return ArchiveStatus{}
-	}
+func (a *archiver) getStatus() ArchiveStatus {
+	s := a.session
 	status := ArchiveStatus{Generation: a.head.Generation, Index: a.head.Last.Index, LastProblem: s.archiveHealth.lastCause}
 	switch health := &s.archiveHealth; {
 	case s.config.Archive == nil:

@@ -115,7 +115,7 @@ func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
 		a.unfinishedGeneration = 0
 	}
 	if !a.record.IsActive {
-		a.awaitedCall = a.callCount + 1 // Its confirmation ends the suspension.
+		a.requestConfirmation() // It ends the suspension.
 	}
 }
 

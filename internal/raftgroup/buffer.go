@@ -1,11 +1,8 @@
 package raftgroup
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
-	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
@@ -47,8 +44,9 @@ func (s SharedState) ReadBuffered(read func(*writebuffer.Buffer) error) error {
 }
 
 // flushFullBuffer starts a flush in the background if one is due.
-func (s *session) flushFullBuffer() error {
-	state, flush := s.state, &s.bufferFlush
+func (a *applier) flushFullBuffer() error {
+	s := a.session
+	state, flush := s.state, &a.bufferFlush
 	if state.Buffer == nil {
 		return nil
 	}
@@ -61,12 +59,7 @@ func (s *session) flushFullBuffer() error {
 		return state.Flush()
 	case size >= flush.threshold && !flush.isRunning:
 		flush.isRunning = true
-		s.runWork(func() error {
-			if err := state.Flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
-				return err
-			}
-			return nil
-		}, func() { *flush = bufferFlush{} })
+		s.runWork(state.flushUnlessClosed, func() { *flush = bufferFlush{} })
 	}
 	return nil
 }

@@ -18,19 +18,28 @@ const (
 	maxUnflushedSegments = 3
 )
 
+// compactor deletes old segments of the log. One compaction runs at a time.
+type compactor struct {
+	session *session
+
+	isRunning    bool
+	flushedIndex uint64 // a lower bound of the durable applied index
+}
+
 // compactLog deletes the segments that are older than RetainedLogBytes, needed by no replica that
 // is catching up, and covered by the flushed state.
-func (s *session) compactLog() {
-	first := s.selectFirstSegment()
+func (c *compactor) compactLog() {
+	s := c.session
+	first := c.selectFirstSegment()
 	replayStart := s.log.Segments[max(len(s.log.Segments)-maxUnflushedSegments, 0)].Previous.Index
 	flushIndex := first.Previous.Index
 	if replayStart <= s.applied.Position.Index {
 		flushIndex = max(flushIndex, replayStart)
 	}
-	if s.compacting || first == s.log.Segments[0] && flushIndex <= max(s.flushedIndex, s.log.Base.Index) {
+	if c.isRunning || first == s.log.Segments[0] && flushIndex <= max(c.flushedIndex, s.log.Base.Index) {
 		return
 	}
-	s.compacting = true
+	c.isRunning = true
 	state := s.state
 	s.runWork(func() error {
 		flushed, err := state.readFlushedRecord()
@@ -42,13 +51,14 @@ func (s *session) compactLog() {
 		}
 		return err
 	}, func() {
-		s.flushedIndex = flushIndex
+		c.flushedIndex = flushIndex
 		dropped := s.log.DropSegments(first)
-		s.runWork(func() error { return s.disk.writer.RemoveSegments(dropped) }, func() { s.compacting = false })
+		s.runWork(func() error { return s.disk.writer.RemoveSegments(dropped) }, func() { c.isRunning = false })
 	})
 }
 
-func (s *session) selectFirstSegment() *wal.Segment {
+func (c *compactor) selectFirstSegment() *wal.Segment {
+	s := c.session
 	segments, limit := s.log.Segments, s.config.Limits.RetainedLogBytes
 	var logBytes int64
 	for _, segment := range segments {
@@ -59,7 +69,7 @@ func (s *session) selectFirstSegment() *wal.Segment {
 		logBytes -= segments[0].Size
 		lastIndex := segments[1].Previous.Index
 		if logBytes < limit || lastIndex > s.applied.Position.Index ||
-			logBytes < maxRetentionFactor*limit && s.isNeededByPeer(lastIndex) {
+			logBytes < maxRetentionFactor*limit && c.isNeededByPeer(lastIndex) {
 			break
 		}
 		segments = segments[1:]
@@ -67,14 +77,13 @@ func (s *session) selectFirstSegment() *wal.Segment {
 	return segments[0]
 }
 
-func (s *session) isNeededByPeer(index uint64) (needed bool) {
-	for _, e := range s.exports {
-		needed = needed || e.appliedIndex < index
-	}
+func (c *compactor) isNeededByPeer(index uint64) (needed bool) {
+	s := c.session
+	needed = s.exports.needsEntry(index)
 	if s.leaderTerm != 0 {
 		needed = needed || s.archiver.phase == phaseAppending && s.archiveHealth.failedTicks < suspensionTicks && s.archiver.nextIndex <= index
 		s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			needed = needed || progress.State == tracker.StateReplicate && s.isPeerActive(id) && progress.Match < index
+			needed = needed || progress.State == tracker.StateReplicate && s.transport.isPeerActive(id) && progress.Match < index
 		})
 	}
 	return needed

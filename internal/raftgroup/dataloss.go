@@ -54,23 +54,23 @@ func (rule *restartRule) summarizeRound() (summary roundSummary) {
 		summary.hasEntries = summary.hasEntries || current.Incomplete || current.Last.Term > initialTerm || current.Membership.VoterCount != 0
 		if excludesPosition(newest.Lineage, current.Applied.Position) ||
 			slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].supersedes(current) }) {
-			if summary.supersededIDs = append(summary.supersededIDs, id); s.isVoter(id) {
+			if summary.supersededIDs = append(summary.supersededIDs, id); s.voters.isVoter(id) {
 				summary.lostIDs = append(summary.lostIDs, id)
 			}
 			continue
 		}
 		summary.generation = max(summary.generation, current.Applied.Archive.Generation)
 		summary.releasedIndex = max(summary.releasedIndex, current.ReleasedIndex)
-		if current.isEmpty() && s.isVoter(id) {
+		if current.isEmpty() && s.voters.isVoter(id) {
 			summary.lostIDs = append(summary.lostIDs, id)
 		}
-		if !current.Waiting && s.isVoter(id) {
+		if !current.Waiting && s.voters.isVoter(id) {
 			summary.joinedCount++
 			if !current.IsBelowMinimumPosition {
 				summary.atFloorCount++
 			}
 		}
-		if id != s.config.ID && s.isVoter(id) {
+		if id != s.config.ID && s.voters.isVoter(id) {
 			holders = append(holders, current)
 		}
 		// The override of a replica with a damaged state was meant to continue its log, not to give it up.
@@ -111,16 +111,16 @@ func (rule *restartRule) isLossAccepted(summary *roundSummary) bool {
 // may have been the only quorum of a command, unless the archive has every command.
 func (rule *restartRule) describeLoss(summary *roundSummary) string {
 	s := rule.session
-	if s.replica.lastKeptIndex.Load() != 0 && !rule.hasFloor && !rule.isLossAccepted(summary) {
+	if s.replica.discarder.lastKeptIndex.Load() != 0 && !rule.hasFloor && !rule.isLossAccepted(summary) {
 		return errEntriesDiscarded.Error() + ", so " + OverrideAdvice
 	}
-	if !rule.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) && !s.replay.isArchiveComplete(summary) {
+	if !rule.isLossAccepted(summary) && summary.hasEntries && s.voters.isMajority(len(summary.lostIDs)) && !s.replay.isArchiveComplete(summary) {
 		var detail string
 		if len(summary.supersededIDs) > 0 {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
 		}
 		return fmt.Sprintf("replicas %v of %d have lost their data%s, and %s, so %s",
-			summary.lostIDs, s.getVoterCount(), detail, s.replay.describeArchive(), OverrideAdvice)
+			summary.lostIDs, s.voters.getCount(), detail, s.replay.describeArchive(), OverrideAdvice)
 	}
 	if slices.Contains(summary.supersededIDs, s.config.ID) {
 		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"
@@ -137,12 +137,4 @@ func (rule *restartRule) recordLoss(reason string) {
 		}
 	}
 	rule.suspectsLoss = reason != ""
-}
-
-// checkServing returns why a leader that has applied its log must serve nothing, or "".
-func (s *session) checkServing() string {
-	if checker, ok := s.config.StateMachine.(ServingChecker); ok {
-		return checker.CheckServing()
-	}
-	return ""
 }

@@ -35,7 +35,8 @@ func (d *disk) findDeletedFile(state *stateStore) string {
 }
 
 // scrubFileNames looks for deleted files that a write does not miss.
-func (s *session) scrubFileNames() {
+func (c *scrubber) scrubFileNames() {
+	s := c.session
 	state, segments := s.state, slices.Clone(s.log.Segments)
 	var deletedName string
 	s.runWork(func() error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
@@ -17,13 +18,24 @@ var errEntriesDiscarded = errors.New("the operator has discarded the later entri
 // discardTimeout covers a replica's opening of its disk.
 const discardTimeout = 15 * time.Second
 
+// entryDiscarder carries out DiscardEntriesAfter, which spans two sessions.
+type entryDiscarder struct {
+	replica *Replica
+
+	// lastKeptIndex, unless it is 0, is the argument of DiscardEntriesAfter, until the replica is ready.
+	lastKeptIndex atomic.Uint64
+	done          func(error) // of the discardLocally in progress, or nil
+}
+
+func (d *entryDiscarder) observeReady() { d.lastKeptIndex.Store(0) }
+
 // DiscardEntriesAfter removes the entries after lastIndex from the logs of all replicas, and keeps them from replaying
 // those. It is the way past a command that halts every replica. The replicas then wait for an override. It calls done on
 // the loop. It changes nothing if a replica has applied a later entry, or does not respond: that one would keep the longest
 // log, and so win the next election.
 func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
-	r.callPeers(methodReport, func(reports map[uint64]*report) {
-		if missingIDs := slices.DeleteFunc(slices.Clone(r.peerIDs), func(id uint64) bool { return reports[id] != nil }); len(missingIDs) > 0 {
+	r.peers.callAll(methodReport, func(reports map[uint64]*report) {
+		if missingIDs := slices.DeleteFunc(slices.Clone(r.peers.ids), func(id uint64) bool { return reports[id] != nil }); len(missingIDs) > 0 {
 			done(fmt.Errorf("%w: nothing was changed, because replicas %v do not respond and would restore those entries; start them, with empty disks if necessary",
 				rpc.ErrRejected, missingIDs))
 			return
@@ -31,7 +43,7 @@ func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
 		if s := r.session; s != nil && s.opened {
 			reports[r.config.ID] = s.makeReport()
 		} else {
-			reports[r.config.ID] = cmp.Or(r.haltedReport, &report{})
+			reports[r.config.ID] = cmp.Or(r.recovery.haltedReport, &report{})
 		}
 		ids := slices.Sorted(maps.Keys(reports))
 		for _, id := range ids {
@@ -40,11 +52,12 @@ func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
 				return
 			}
 		}
-		r.discardOnReplicas(ids, lastIndex, done)
+		r.discarder.discardOnReplicas(ids, lastIndex, done)
 	})
 }
 
-func (r *Replica) discardOnReplicas(ids []uint64, lastIndex uint64, done func(error)) {
+func (d *entryDiscarder) discardOnReplicas(ids []uint64, lastIndex uint64, done func(error)) {
+	r := d.replica
 	if len(ids) == 0 {
 		done(nil)
 		return
@@ -53,7 +66,7 @@ func (r *Replica) discardOnReplicas(ids []uint64, lastIndex uint64, done func(er
 		if err != nil {
 			done(fmt.Errorf("replica %d: %w", ids[0], err))
 		} else {
-			r.discardOnReplicas(ids[1:], lastIndex, done)
+			d.discardOnReplicas(ids[1:], lastIndex, done)
 		}
 	}
 	if ids[0] != r.config.ID && r.config.Peers[ids[0]] == nil {
@@ -61,36 +74,38 @@ func (r *Replica) discardOnReplicas(ids []uint64, lastIndex uint64, done func(er
 		return
 	}
 	if ids[0] == r.config.ID {
-		r.discardLocally(lastIndex, next)
+		d.discardLocally(lastIndex, next)
 		return
 	}
-	methodDiscard.Go(r.config.Peers[ids[0]], &discardRequest{r.makeAddress(ids[0]), lastIndex}, discardTimeout, func(_ *rpc.Empty, err error) {
+	methodDiscard.Go(r.config.Peers[ids[0]], &discardRequest{r.peers.makeAddress(ids[0]), lastIndex}, discardTimeout, func(_ *rpc.Empty, err error) {
 		r.config.Loop.Post(func() { next(err) })
 	})
 }
 
-func (r *Replica) handleDiscard(request *discardRequest, reply func(*rpc.Empty, error)) {
-	if err := r.checkAddress(request.Address); err != nil {
+func (d *entryDiscarder) handleDiscard(request *discardRequest, reply func(*rpc.Empty, error)) {
+	r := d.replica
+	if err := r.peers.checkAddress(request.Address); err != nil {
 		reply(nil, err)
 		return
 	}
-	r.config.Loop.Post(func() { r.discardLocally(request.LastIndex, func(err error) { reply(&rpc.Empty{}, err) }) })
+	r.config.Loop.Post(func() { d.discardLocally(request.LastIndex, func(err error) { reply(&rpc.Empty{}, err) }) })
 }
 
 // discardLocally opens the disk again, because the failed command may have left its effects in memory.
-func (r *Replica) discardLocally(lastIndex uint64, done func(error)) {
+func (d *entryDiscarder) discardLocally(lastIndex uint64, done func(error)) {
+	r := d.replica
 	s := r.session
 	switch {
-	case r.stopped || r.discardDone != nil:
+	case r.stopped || d.done != nil:
 		done(storage.ErrNotOpen)
 	case r.releasing != nil || s != nil && !s.opened && !s.isLogOnly:
-		r.config.Loop.After(tickInterval, func() { r.discardLocally(lastIndex, done) })
+		r.config.Loop.After(tickInterval, func() { d.discardLocally(lastIndex, done) })
 	case s != nil && s.applied.Position.Index > lastIndex:
 		done(makeAppliedError(s.applied.Position.Index, lastIndex))
 	default:
-		r.lastKeptIndex.Store(lastIndex)
-		r.discardDone, r.haltedReport = done, nil
-		r.endRecovery(r.openSession)
+		d.lastKeptIndex.Store(lastIndex)
+		d.done = done
+		r.recovery.reopenWithoutReport()
 	}
 }
 
@@ -98,27 +113,27 @@ func makeAppliedError(appliedIndex, lastIndex uint64) error {
 	return fmt.Errorf("%w: it has applied the entries up to index %d, which is after %d", rpc.ErrRejected, appliedIndex, lastIndex)
 }
 
-func (r *Replica) finishDiscard(err error) {
-	if done := r.discardDone; done != nil {
-		if r.discardDone = nil; err != nil {
-			r.lastKeptIndex.Store(0)
+func (d *entryDiscarder) finish(err error) {
+	if done := d.done; done != nil {
+		if d.done = nil; err != nil {
+			d.lastKeptIndex.Store(0)
 		}
 		done(err)
 	}
 }
 
-// discardEntries completes discardLocally in a session that has just opened its disk, and then calls next.
+// discardEntries completes discardLocally in a session s that has just opened its disk, and then calls next.
 //
 // Recovery: lastKeptIndex is not stored. After a crash before the override, the replica replays the entries again, and the
 // operator repeats the command. After the override, isOverrideUnarchived prevents that.
-func (s *session) discardEntries(next func()) {
-	r, lastIndex := s.replica, s.replica.lastKeptIndex.Load()
+func (d *entryDiscarder) discardEntries(s *session, next func()) {
+	lastIndex := d.lastKeptIndex.Load()
 	finish := func(err error) {
-		r.finishDiscard(err)
+		d.finish(err)
 		next()
 	}
 	switch {
-	case r.discardDone == nil || s.last.Index <= lastIndex:
+	case d.done == nil || s.tail.last.Index <= lastIndex:
 		finish(nil)
 	case s.applied.Position.Index > lastIndex:
 		finish(makeAppliedError(s.applied.Position.Index, lastIndex))
@@ -134,10 +149,9 @@ func (s *session) discardEntries(next func()) {
 			request.entries = entries
 		}
 		request.done = func() {
-			s.last = s.log.GetLast()
-			s.loadLineage()
+			s.tail.load()
 			finish(nil)
 		}
-		s.enqueueWrite(request)
+		s.writes.enqueue(request)
 	}
 }

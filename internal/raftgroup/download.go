@@ -10,12 +10,21 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 const (
 	chunkTimeout     = 10 * time.Second
 	maxChunkAttempts = 5
 )
+
+// downloader is the receiving side of snapshot transfers. At most one download exists at a time, and no entry is applied meanwhile.
+type downloader struct {
+	session *session
+
+	// current is nil unless a download is being copied, awaits a leader, or is being installed.
+	current *download
+}
 
 // download copies a snapshot into a new state database, beside the current one. Raft learns of
 // it only when it is complete and durable. At most two chunks are in memory.
@@ -35,11 +44,12 @@ type download struct {
 	accepted bool
 }
 
-// admitDuringDownload handles MsgSnap, and keeps Raft from applying entries during a download.
-func (s *session) admitDuringDownload(m *raftpb.Message) bool {
-	d := s.download
+// admitMessage handles MsgSnap, and keeps Raft from applying entries during a download.
+func (dl *downloader) admitMessage(m *raftpb.Message) bool {
+	s := dl.session
+	d := dl.current
 	if m.GetType() == raftpb.MsgSnap {
-		s.offerSnapshot(m)
+		dl.handleOffer(m)
 		return false
 	}
 	if d == nil || d.accepted {
@@ -47,8 +57,8 @@ func (s *session) admitDuringDownload(m *raftpb.Message) bool {
 	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if d.complete && !s.writes.busy && m.GetTerm() >= max(d.sourceTerm, s.hardState.Term) {
-			s.restoreSnapshot(m)
+		if d.complete && !s.writes.isBusy && m.GetTerm() >= max(d.sourceTerm, s.hardState.Term) {
+			dl.restoreSnapshot(m)
 			return true
 		}
 		m.Commit = nil
@@ -58,74 +68,78 @@ func (s *session) admitDuringDownload(m *raftpb.Message) bool {
 	}
 }
 
-// offerSnapshot starts a download, unless the offer is a delayed or needless one.
-func (s *session) offerSnapshot(m *raftpb.Message) {
+// handleOffer starts a download, unless the offer is a delayed or needless one.
+func (dl *downloader) handleOffer(m *raftpb.Message) {
+	s := dl.session
 	status := s.node.BasicStatus()
-	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.release.hasReleasedBacklog() {
+	if dl.current != nil || s.writes.isBusy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.release.hasReleasedBacklog() {
 		return
 	}
-	if offered := (wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}); s.containsSnapshot(offered) {
-		s.stepSnapshot(m, offered) // The leader has missed an acknowledgment; Raft repeats it.
+	if offered := (wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}); dl.containsSnapshot(offered) {
+		dl.stepSnapshot(m, offered) // The leader has missed an acknowledgment; Raft repeats it.
 		return
 	}
-	s.startDownload(m.GetFrom())
+	dl.start(m.GetFrom())
 }
 
-func (s *session) startDownload(sourceID uint64) {
+func (dl *downloader) start(sourceID uint64) {
+	s := dl.session
 	d := &download{id: s.config.Random.Uint64(), sourceID: sourceID}
-	s.download = d
+	dl.current = d
 	s.config.Logger.Info("copying a snapshot", "source", d.sourceID)
 	var state *stateStore
 	s.runWork(func() (err error) {
 		state, err = s.disk.createState()
 		return err
 	}, func() {
-		if s.download != d {
-			s.removeState(state)
+		if dl.current != d {
+			dl.removeState(state)
 			return
 		}
 		d.state = state
-		s.requestChunk(d, nil, 1)
+		dl.requestChunk(d, nil, 1)
 	})
 }
 
-func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
+func (dl *downloader) requestChunk(d *download, startKey []byte, attempt int) {
+	s := dl.session
 	source, isListed := s.config.Peers[d.sourceID]
 	if !isListed {
-		s.failDownload(errors.New("the configuration no longer has the source"))
+		dl.fail(errors.New("the configuration no longer has the source"))
 		return
 	}
-	request := &chunkRequest{s.replica.makeAddress(d.sourceID), d.id, startKey}
+	request := &chunkRequest{s.replica.peers.makeAddress(d.sourceID), d.id, startKey}
 	methodReadChunk.Go(source, request, chunkTimeout, func(received *chunk, err error) {
 		if err == nil && received.Checksum != wal.ComputeChecksum(received.Batch, received.NextKey) {
 			err = errors.New("chunk fails its checksum")
 		}
 		s.post(func() {
 			switch {
-			case s.download != d:
+			case dl.current != d:
 			case err == nil && len(startKey) > 0 && received.AppliedIndex != d.appliedIndex:
-				s.failDownload(fmt.Errorf("the snapshot changed from index %d to %d", d.appliedIndex, received.AppliedIndex))
+				dl.fail(fmt.Errorf("the snapshot changed from index %d to %d", d.appliedIndex, received.AppliedIndex))
 			case err == nil:
 				d.received, d.appliedIndex = received, received.AppliedIndex
-				s.writeChunk(d)
-			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && (s.isLogOnly || s.isPeerActive(d.sourceID)):
-				s.after(tickInterval, func() { s.requestChunk(d, startKey, attempt+1) })
+				dl.writeChunk(d)
+			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && (s.isLogOnly || s.transport.isPeerActive(d.sourceID)):
+				s.after(tickInterval, func() { dl.requestChunk(d, startKey, attempt+1) })
 			default:
-				s.failDownload(err)
+				dl.fail(err)
 			}
 		})
 	})
 }
 
-func (s *session) writeChunk(d *download) {
+func (dl *downloader) writeChunk(d *download) {
+	s := dl.session
 	received := d.received
-	if s.download != d || d.writing || received == nil {
+	if dl.current != d || d.writing || received == nil {
 		return
 	}
 	d.writing, d.received, d.sourceTerm = true, nil, received.SourceTerm
 	isLast := len(received.NextKey) == 0
 	if !isLast {
-		s.requestChunk(d, received.NextKey, 1)
+		dl.requestChunk(d, received.NextKey, 1)
 	}
 	var applied appliedRecord
 	s.runWork(func() (err error) {
@@ -141,17 +155,18 @@ func (s *session) writeChunk(d *download) {
 	}, func() {
 		d.writing, d.applied = false, applied
 		switch {
-		case !isLast || s.download != d:
+		case !isLast || dl.current != d:
 		case s.isLogOnly:
-			s.replaceCorruptState(d)
+			s.replica.recovery.replaceCorruptState(s, d)
 		default:
-			s.fetchExternalState(d)
+			dl.fetchExternalState(d)
 		}
-		s.writeChunk(d)
+		dl.writeChunk(d)
 	})
 }
 
-func (s *session) fetchExternalState(d *download) {
+func (dl *downloader) fetchExternalState(d *download) {
+	s := dl.session
 	external, ok := s.config.StateMachine.(ExternalState)
 	if !ok {
 		d.complete = true
@@ -160,72 +175,102 @@ func (s *session) fetchExternalState(d *download) {
 	external.FetchExternal(d.sourceID, d.state.Pebble, func(err error) {
 		s.post(func() {
 			switch {
-			case s.download != d:
+			case dl.current != d:
 			case err == nil:
 				d.complete = true
 			case storage.IsCorruption(err) || storage.IsTransient(err):
 				s.fail(err)
 			default:
-				s.failDownload(fmt.Errorf("fetching external state: %w", err))
+				dl.fail(fmt.Errorf("fetching external state: %w", err))
 			}
 		})
 	})
 }
 
+// copyFromArchive is a download with the archive as its source. finish must install or abort it.
+func (dl *downloader) copyFromArchive(snapshot *walarchive.Snapshot, finish func(*download, error)) {
+	s := dl.session
+	s.config.Logger.Info("copying a snapshot from the archive", "generation", snapshot.Generation, "index", snapshot.Index)
+	d := &download{}
+	dl.current = d
+	var state *stateStore
+	var applied appliedRecord
+	var readError error
+	s.runWork(func() (err error) {
+		if state, err = s.disk.createState(); err != nil {
+			return err
+		}
+		if readError = snapshot.ReadState(s.ctx, state.WriteBatch); readError != nil {
+			return state.Fence.GetError()
+		}
+		if err = state.Flush(); err == nil {
+			applied, err = state.readFlushedRecord()
+		}
+		return err
+	}, func() {
+		d.state, d.applied = state, applied
+		if external, ok := s.config.StateMachine.(ArchivedState); ok && readError == nil {
+			external.ImportExternal(snapshot, state.Pebble, func(err error) { s.post(func() { finish(d, err) }) })
+		} else {
+			finish(d, readError)
+		}
+	})
+}
+
 // restoreSnapshot steps the snapshot as if the sender of m had sent it. That leader's log contains
 // it, because its term is no lower than one in which the snapshot was known to be committed.
-func (s *session) restoreSnapshot(m *raftpb.Message) {
-	p := s.download.applied.Position
-	if s.containsSnapshot(p) {
-		s.abortDownload()
+func (dl *downloader) restoreSnapshot(m *raftpb.Message) {
+	p := dl.current.applied.Position
+	if dl.containsSnapshot(p) {
+		dl.abort()
 	} else {
-		s.download.accepted = true
+		dl.current.accepted = true
 	}
-	s.stepSnapshot(m, p)
+	dl.stepSnapshot(m, p)
 }
 
 // containsSnapshot reports whether Raft would acknowledge a snapshot at p without restoring it.
 // No log write may be in progress.
-func (s *session) containsSnapshot(p wal.Position) bool {
+func (dl *downloader) containsSnapshot(p wal.Position) bool {
+	s := dl.session
 	term, err := s.log.Term(p.Index)
 	return p.Index <= s.applied.Position.Index || err == nil && term == p.Term
 }
 
-func (s *session) stepSnapshot(m *raftpb.Message, p wal.Position) {
+func (dl *downloader) stepSnapshot(m *raftpb.Message, p wal.Position) {
+	s := dl.session
 	s.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: m.From, To: m.To, Term: m.Term, Snapshot: s.describeSnapshot(p)})
 }
 
 // switchState continues with an installed snapshot.
-func (s *session) switchState(d *download) (ok bool) {
-	for _, id := range s.replica.peerIDs {
-		s.closeExport(id)
+func (dl *downloader) switchState(d *download) (ok bool) {
+	s := dl.session
+	for _, id := range s.replica.peers.ids {
+		s.exports.closeExport(id)
 	}
-	s.removeState(s.state)
-	s.state, s.applied, s.download = d.state, d.applied, nil
+	dl.removeState(s.state)
+	s.state, s.applied, dl.current = d.state, d.applied, nil
 	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
-	s.adoptMembership(s.applied.Membership)
+	s.voters.adoptMembership(s.applied.Membership)
 	s.release.scheduleApply()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
-	return s.checkLoad(s.state.loadMachine(s.config.StateMachine))
+	return s.applier.checkLoad(s.state.loadMachine(s.config.StateMachine))
 }
 
-func (s *session) failDownload(err error) {
-	s.config.Logger.Warn("copying a snapshot failed", "source", s.download.sourceID, "error", err)
-	s.abortDownload()
+func (dl *downloader) fail(err error) {
+	dl.session.config.Logger.Warn("copying a snapshot failed", "source", dl.current.sourceID, "error", err)
+	dl.abort()
 }
 
-func (s *session) abortDownload() {
-	if d := s.download; d != nil && d.state != nil {
-		s.removeState(d.state)
+func (dl *downloader) abort() {
+	if d := dl.current; d != nil && d.state != nil {
+		dl.removeState(d.state)
 	}
-	s.download = nil
+	dl.current = nil
 }
 
-func (s *session) removeState(state *stateStore) {
+func (dl *downloader) removeState(state *stateStore) {
+	s := dl.session
 	s.runWork(func() error { return s.disk.removeState(state) }, func() {})
-}
-
-func (s *session) describeSnapshot(p wal.Position) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: s.makeConfState(), Index: &p.Index, Term: &p.Term}}
 }

@@ -18,6 +18,13 @@ import (
 // a finished one, while the receiver fetches its external state.
 const exportIdleTimeout = 30 * time.Second
 
+// exporter is the sending side of snapshot transfers. It keeps one export for each receiver.
+type exporter struct {
+	session *session
+
+	byReceiver map[uint64]*export
+}
+
 // export is a snapshot that another replica is reading. It is sent as keys and values, not as
 // files, so Pebble checks every block on the way and local damage does not spread.
 type export struct {
@@ -55,17 +62,18 @@ func (e *export) close() {
 	})
 }
 
-func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
+func (x *exporter) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
+	s := x.session
 	receiverID := request.Address.From
-	e := s.exports[receiverID]
+	e := x.byReceiver[receiverID]
 	if e == nil || e.downloadID != request.DownloadID {
 		if len(request.StartKey) > 0 {
 			reply(nil, fmt.Errorf("%w: snapshot %d has expired", rpc.ErrRejected, request.DownloadID))
 			return
 		}
-		s.closeExport(receiverID)
+		x.closeExport(receiverID)
 		e = newExport(s.state, request.DownloadID, s.applied.Position.Index)
-		s.exports[receiverID] = e
+		x.byReceiver[receiverID] = e
 	}
 	e.lastUseTime = s.config.Loop.Monotonic()
 	result := new(chunk)
@@ -107,22 +115,40 @@ func (e *export) fillChunk(result *chunk, startKey []byte, chunkBytes int) error
 	return errors.Join(err, iterator.Close())
 }
 
-func (s *session) expireExports() {
-	for id, e := range s.exports {
+func (x *exporter) closeIdle() {
+	for id, e := range x.byReceiver {
 		// A receiver that still sends messages is fetching its external state, or catching up.
-		if s.config.Loop.Monotonic()-e.lastUseTime > exportIdleTimeout && !s.isAwaitingSnapshot(id) {
-			s.closeExport(id)
+		if x.session.config.Loop.Monotonic()-e.lastUseTime > exportIdleTimeout && !x.isAwaitingSnapshot(id) {
+			x.closeExport(id)
 		}
 	}
 }
 
-func (s *session) isAwaitingSnapshot(id uint64) bool {
-	return s.leaderTerm != 0 && s.isPeerActive(id) && s.node.Status().Progress[id].Match < s.exports[id].appliedIndex
+func (x *exporter) isAwaitingSnapshot(id uint64) bool {
+	s := x.session
+	return s.leaderTerm != 0 && s.transport.isPeerActive(id) && s.node.Status().Progress[id].Match < x.byReceiver[id].appliedIndex
 }
 
-func (s *session) closeExport(receiverID uint64) {
-	if e := s.exports[receiverID]; e != nil {
+func (x *exporter) closeExport(receiverID uint64) {
+	if e := x.byReceiver[receiverID]; e != nil {
 		e.close()
-		delete(s.exports, receiverID)
+		delete(x.byReceiver, receiverID)
 	}
+}
+
+// closeAll may run off the loop once the session is detached.
+func (x *exporter) closeAll() {
+	for _, e := range x.byReceiver {
+		e.close()
+	}
+}
+
+// needsEntry reports whether the receiver of an export will need the log entry at index.
+func (x *exporter) needsEntry(index uint64) bool {
+	for _, e := range x.byReceiver {
+		if e.appliedIndex < index {
+			return true
+		}
+	}
+	return false
 }

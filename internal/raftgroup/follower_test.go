@@ -168,8 +168,8 @@ func (g *testGroup) buildApplyBacklog(slow *testMember) {
 	g.commandPadding = maxMessageBytes / 2
 	g.commit(60)
 	g.Run(500 * time.Millisecond)
-	if s := slow.replica.session; s.last.Index < s.applied.Position.Index+15 {
-		g.t.Fatalf("the follower has applied %v of %v, expected a backlog of at least 15", s.applied.Position, s.last)
+	if s := slow.replica.session; s.tail.last.Index < s.applied.Position.Index+15 {
+		g.t.Fatalf("the follower has applied %v of %v, expected a backlog of at least 15", s.applied.Position, s.tail.last)
 	}
 }
 

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
@@ -129,101 +126,6 @@ func (s *session) makeHistoryTerm(highestTerm uint64) uint64 {
 	return term + s.config.Random.Uint64N(min(historyTermGap+(term-now)/16, maxHistoryTermJitter))
 }
 
-// raiseTerm makes a replica that has joined a follower in term, unless it has reached that term.
-func (s *session) raiseTerm(term uint64) {
-	if term > s.hardState.Term && s.node != nil {
-		s.stepTerm(term)
-		s.processReady()
-	}
-}
-
-// stepTerm relies on Raft adopting the higher term of any response.
-func (s *session) stepTerm(term uint64) {
-	s.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: new(s.config.ID), To: new(s.config.ID), Term: &term})
-}
-
-// loadLineage sets the lineage of the log from the applied record and the entries after it.
-func (s *session) loadLineage() {
-	previous := s.applied.Position
-	s.lineage = s.applied.Lineage
-	for next := range s.log.ListPositionsAfter(previous.Index) {
-		s.lineage = extendLineage(s.lineage, previous, next.Term)
-		previous = next
-	}
-}
-
-// trackEntries updates last and lineage for entries that are about to be written.
-func (s *session) trackEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		if index := entry.GetIndex() - 1; index != s.last.Index {
-			s.last = wal.Position{Term: s.findTerm(index), Index: index}
-		}
-		s.lineage, s.last = extendLineage(s.lineage, s.last, entry.GetTerm()), wal.GetPosition(entry)
-	}
-}
-
-// findTerm returns the term of the entry at index, durable or not, which must be between the applied and the last one.
-func (s *session) findTerm(index uint64) uint64 {
-	for _, request := range slices.Backward(slices.Concat(s.writes.inProgress, s.writes.requests)) {
-		if len(request.entries) > 0 && request.entries[0].GetIndex() <= index {
-			return request.entries[index-request.entries[0].GetIndex()].GetTerm()
-		}
-		if request.install != nil {
-			return request.install.applied.Position.Term
-		}
-	}
-	term, err := s.log.Term(index)
-	if err != nil {
-		panic(fmt.Errorf("reading the term of log entry %d: %w", index, err))
-	}
-	return term
-}
-
-// admitLineage keeps the replica from voting for, or acknowledging, a log that lacks entries which it has committed.
-// Raft assumes that there is no such log, and acknowledges its commit index without comparing terms.
-func (s *session) admitLineage(m *raftpb.Message, sender *envelope) bool {
-	senderLineage := sender.Lineage
-	isExcluded := excludesPosition(senderLineage, s.applied.Position)
-	switch m.GetType() {
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
-		if m.GetTerm() < s.hardState.Term {
-			return true // Raft only tells the sender that it is deposed.
-		}
-		// A history that the sender has not applied may yet give way to the archive.
-		if isExcluded && excludesPosition(cutLineage(senderLineage, sender.Applied), s.applied.Position) {
-			s.failWithOtherHistory()
-		} else if d := s.download; d != nil && d.complete && !d.accepted && excludesPosition(senderLineage, d.applied.Position) {
-			s.failDownload(errOtherHistory)
-		}
-	default:
-		return true
-	}
-	if isExcluded || !excludesPosition(senderLineage, s.last) {
-		return !isExcluded
-	}
-	commitIndex := s.node.BasicStatus().GetCommit()
-	if !excludesPosition(senderLineage, wal.Position{Term: s.findTerm(commitIndex), Index: commitIndex}) {
-		return true
-	}
-	// The released entries are applied first. The others were never revealed, so the leader may replace them.
-	if !s.release.hasReleasedBacklog() && m.GetType() != raftpb.MsgVote && m.GetType() != raftpb.MsgPreVote {
-		s.stopNode(s.startNode)
-	}
-	return false
-}
-
 func (s *session) failWithOtherHistory() {
-	s.fail(fmt.Errorf("%w: it is applied up to %v, and its log ends at %v", errOtherHistory, s.applied.Position, s.last))
-}
-
-// flushAppliedRecord makes the start of a history durable, so that the replica reports it after a crash.
-func (s *session) flushAppliedRecord() {
-	state := s.state
-	s.runWork(func() error {
-		if err := state.Flush(); !errors.Is(err, storage.ErrNotOpen) { // A snapshot may have replaced the state.
-			return err
-		}
-		return nil
-	}, func() {})
+	s.fail(fmt.Errorf("%w: it is applied up to %v, and its log ends at %v", errOtherHistory, s.applied.Position, s.tail.last))
 }

@@ -206,8 +206,8 @@ func TestSnapshotOfALostHistoryIsNotInstalled(t *testing.T) {
 	g.Heal()
 	g.Isolate(nextLeader.Name)
 	session := survivor.replica.session
-	g.waitUntil(5*time.Second, "the snapshot is copied", func() bool { return session.download != nil && session.download.complete })
-	lostIndex := session.download.applied.Position.Index
+	g.waitUntil(5*time.Second, "the snapshot is copied", func() bool { return session.downloads.current != nil && session.downloads.current.complete })
+	lostIndex := session.downloads.current.applied.Position.Index
 	g.Isolate(leader.Name)
 	for _, member := range append(followers[2:], leader) {
 		member.restartWithDisk(simenv.NewDisk())
@@ -218,7 +218,7 @@ func TestSnapshotOfALostHistoryIsNotInstalled(t *testing.T) {
 		t.Errorf("the survivor has the reason %q, expected no leader", reason)
 	}
 	requireErrorIs(t, g.requestOverride(leader), nil)
-	if g.RunUntil(10*time.Second, func() bool { return session.last.Index >= lostIndex }) {
+	if g.RunUntil(10*time.Second, func() bool { return session.tail.last.Index >= lostIndex }) {
 		t.Fatalf("the survivor has acknowledged index %d, which the leader lacks", lostIndex)
 	}
 	g.acknowledged = g.acknowledged[:2]

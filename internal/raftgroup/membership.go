@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -36,77 +35,79 @@ type VoterStatus struct {
 // SetPeers replaces the fields of Config with the same names. The group then changes its voters, once all that should
 // vote have the same voterCount.
 func (r *Replica) SetPeers(peers, appendPeers map[uint64]rpc.Caller, voterCount int) {
-	previousIDs, previousCount := r.peerIDs, r.getTargetCount()
-	r.config.Peers, r.config.AppendPeers, r.config.VoterCount = peers, appendPeers, voterCount
-	r.indexPeers()
-	if s := r.session; s != nil && (!slices.Equal(r.peerIDs, previousIDs) || r.getTargetCount() != previousCount) {
-		s.run(s.applyMembership)
+	previousIDs, previousCount := r.peers.ids, r.peers.getTargetCount()
+	r.peers.replace(peers, appendPeers, voterCount)
+	if s := r.session; s != nil && (!slices.Equal(r.peers.ids, previousIDs) || r.peers.getTargetCount() != previousCount) {
+		s.run(s.voters.applyMembership)
 	}
-}
-
-func (r *Replica) indexPeers() {
-	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(r.config.Peers)), func(id uint64) bool { return id == r.config.ID })
 }
 
 // ListPeers returns the other replicas of the configuration, voters or not, in the order of their numbers.
 func (r *Replica) ListPeers() []rpc.Caller {
-	callers := make([]rpc.Caller, len(r.peerIDs))
-	for i, id := range r.peerIDs {
+	callers := make([]rpc.Caller, len(r.peers.ids))
+	for i, id := range r.peers.ids {
 		callers[i] = r.config.Peers[id]
 	}
 	return callers
 }
 
-func (r *Replica) getListedCount() int { return len(r.peerIDs) + 1 }
-
-func (r *Replica) getTargetCount() int { return cmp.Or(r.config.VoterCount, r.getListedCount()) }
-
-// getVoterCount falls back to the configuration until the group's first leader has committed a membership. The restart
-// rule then asks every listed replica, and any of them would report one.
-func (s *session) getVoterCount() int {
-	return cmp.Or(s.hardState.Membership.VoterCount, s.replica.getTargetCount())
+// voterSet decides who votes, and keeps the Raft node's configuration equal to that. It is the only writer of
+// session.hardState.Membership, which is stored in one record with the term and the vote.
+type voterSet struct {
+	session *session
 }
 
-func (s *session) isVoter(id uint64) bool { return id <= uint64(s.getVoterCount()) }
+// getCount falls back to the configuration until the group's first leader has committed a membership. The restart
+// rule then asks every listed replica, and any of them would report one.
+func (v *voterSet) getCount() int {
+	s := v.session
+	return cmp.Or(s.hardState.Membership.VoterCount, s.replica.peers.getTargetCount())
+}
 
-func (s *session) isMajority(voterCount int) bool { return voterCount > s.getVoterCount()/2 }
+func (v *voterSet) isVoter(id uint64) bool { return id <= uint64(v.getCount()) }
+
+func (v *voterSet) isMajority(voterCount int) bool { return voterCount > v.getCount()/2 }
 
 // listVotingPeers omits the voters that the configuration lacks.
-func (s *session) listVotingPeers() []uint64 {
-	count, _ := slices.BinarySearch(s.replica.peerIDs, uint64(s.getVoterCount()+1))
-	return s.replica.peerIDs[:count]
+func (v *voterSet) listVotingPeers() []uint64 {
+	s := v.session
+	count, _ := slices.BinarySearch(s.replica.peers.ids, uint64(v.getCount()+1))
+	return s.replica.peers.ids[:count]
 }
 
 // canLead reports whether the peer id votes, and its configuration lets it go on voting.
-func (s *session) canLead(id uint64) bool {
-	return s.isVoter(id) && id <= uint64(s.peers[id].targetCount)
+func (v *voterSet) canLead(id uint64) bool {
+	return v.isVoter(id) && id <= uint64(v.session.transport.links[id].targetCount)
 }
 
-// isMembershipSettled reports whether the replica knows a membership, and that is the one of its configuration.
-func (s *session) isMembershipSettled() bool {
-	return s.hardState.Membership.VoterCount == s.replica.getTargetCount() && !s.hardState.Membership.IsGrowing
+// isAtTarget reports whether the replica knows a membership, and that is the one of its configuration.
+func (v *voterSet) isAtTarget() bool {
+	s := v.session
+	return s.hardState.Membership.VoterCount == s.replica.peers.getTargetCount() && !s.hardState.Membership.IsGrowing
 }
 
 // adoptMembership switches to applied unless the replica knows a newer membership. Its write precedes that of any
 // later entry or vote. If a crash loses it, the restart rule learns it again.
-func (s *session) adoptMembership(applied wal.Membership) {
+func (v *voterSet) adoptMembership(applied wal.Membership) {
+	s := v.session
 	if applied.Position.Compare(s.hardState.Membership.Position) <= 0 {
 		return
 	}
 	if s.node != nil {
-		s.resignIfSuperseded(applied.Position.Term)
+		v.resignIfSuperseded(applied.Position.Term)
 	}
-	if applied.VoterCount != s.getVoterCount() {
+	if applied.VoterCount != v.getCount() {
 		s.config.Logger.Info("the number of voters has changed", "voter_count", applied.VoterCount, "position", applied.Position)
 	}
 	s.hardState.Membership = applied
-	s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
-	s.applyMembership()
+	s.writes.storeHardState(nil)
+	v.applyMembership()
 }
 
 // resignIfSuperseded ends a campaign or a leadership if another replica has led in leaderTerm, and that is no earlier than
 // its term. The votes and acknowledgments that it has collected could be a quorum of a membership several changes later.
-func (s *session) resignIfSuperseded(leaderTerm uint64) {
+func (v *voterSet) resignIfSuperseded(leaderTerm uint64) {
+	s := v.session
 	status := s.node.BasicStatus()
 	if status.RaftState == raft.StateLeader && leaderTerm > status.GetTerm() || status.RaftState == raft.StateCandidate && leaderTerm >= status.GetTerm() {
 		s.stepTerm(max(leaderTerm, status.GetTerm()+1))
@@ -114,25 +115,22 @@ func (s *session) resignIfSuperseded(leaderTerm uint64) {
 }
 
 // applyMembership follows a change of the membership or of the configuration.
-func (s *session) applyMembership() {
-	s.restart.queries = nil
-	replicaCount := uint64(max(s.getVoterCount(), s.replica.getListedCount()))
-	for id := uint64(1); id <= replicaCount; id++ {
-		if id != s.config.ID {
-			s.peers[id] = cmp.Or(s.peers[id], &peerLink{})
-		}
-	}
+func (v *voterSet) applyMembership() {
+	s := v.session
+	s.restart.discardRound()
+	replicaCount := uint64(max(v.getCount(), s.replica.peers.getListedCount()))
+	s.transport.addLinks(replicaCount)
 	if s.node == nil {
 		return
 	}
 	current := s.node.Status().Config
-	for id := uint64(1); id <= uint64(len(s.peers)+1); id++ {
+	for id := uint64(1); id <= uint64(len(s.transport.links)+1); id++ {
 		_, isVoter := current.Voters[0][id]
 		_, isLearner := current.Learners[id]
 		switch {
-		case s.isVoter(id) && !isVoter:
+		case v.isVoter(id) && !isVoter:
 			s.node.ApplyConfChange(&raftpb.ConfChange{Type: new(raftpb.ConfChangeAddNode), NodeId: &id})
-		case !s.isVoter(id) && id <= replicaCount && !isLearner:
+		case !v.isVoter(id) && id <= replicaCount && !isLearner:
 			s.node.ApplyConfChange(&raftpb.ConfChange{Type: new(raftpb.ConfChangeAddLearnerNode), NodeId: &id})
 		case id > replicaCount && (isVoter || isLearner):
 			s.node.ApplyConfChange(&raftpb.ConfChange{Type: new(raftpb.ConfChangeRemoveNode), NodeId: &id})
@@ -141,10 +139,10 @@ func (s *session) applyMembership() {
 }
 
 // makeConfState makes a learner of each listed replica that does not vote. Replicas need not agree on the learners.
-func (s *session) makeConfState() *raftpb.ConfState {
+func (v *voterSet) makeConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
-	for id := uint64(1); id <= uint64(max(s.getVoterCount(), s.replica.getListedCount())); id++ {
-		if s.isVoter(id) {
+	for id := uint64(1); id <= uint64(max(v.getCount(), v.session.replica.peers.getListedCount())); id++ {
+		if v.isVoter(id) {
 			state.Voters = append(state.Voters, id)
 		} else {
 			state.Learners = append(state.Learners, id)
@@ -155,27 +153,27 @@ func (s *session) makeConfState() *raftpb.ConfState {
 
 // admitFromSender refuses a removed replica as a candidate or a leader. The restart rule does not ask such a
 // replica for its term and log, so it must not complete a quorum with what a restarted one has forgotten.
-func (s *session) admitFromSender(m *raftpb.Message) bool {
-	return raft.IsResponseMsg(m.GetType()) || s.isVoter(m.GetFrom())
+func (v *voterSet) admitFromSender(m *raftpb.Message) bool {
+	return raft.IsResponseMsg(m.GetType()) || v.isVoter(m.GetFrom())
 }
 
 // overrideVoters changes the voters, from term on, if the surviving disks know only a membership that cannot continue:
 // the configuration lacks one of its voters, or a replica without a vote has the newest log.
 func (rule *restartRule) overrideVoters(term uint64) (isChanged bool) {
 	s := rule.session
-	newestID, newest := s.config.ID, s.last
-	for _, id := range s.replica.peerIDs {
+	newestID, newest := s.config.ID, s.tail.last
+	for _, id := range s.replica.peers.ids {
 		if reported := rule.queries[id].report; reported != nil {
 			if order := reported.Last.Compare(newest); order > 0 || order == 0 && id < newestID {
 				newestID, newest = id, reported.Last
 			}
 		}
 	}
-	if s.getVoterCount() <= s.replica.getListedCount() && s.isVoter(newestID) {
+	if s.voters.getCount() <= s.replica.peers.getListedCount() && s.voters.isVoter(newestID) {
 		return false
 	}
 	s.config.Logger.Warn("the override replaces the voters")
-	s.adoptMembership(wal.Membership{Position: wal.Position{Term: term}, VoterCount: max(s.replica.getTargetCount(), int(newestID))})
+	s.voters.adoptMembership(wal.Membership{Position: wal.Position{Term: term}, VoterCount: max(s.replica.peers.getTargetCount(), int(newestID))})
 	return true
 }
 
@@ -189,11 +187,13 @@ type voterChanger struct {
 	awaitedID    uint64
 }
 
+func (c *voterChanger) reset() { *c = voterChanger{session: c.session} }
+
 func (c *voterChanger) getVoterStatus() VoterStatus {
 	s := c.session
 	return VoterStatus{
-		Count: s.getVoterCount(), TargetCount: s.replica.getTargetCount(), AwaitedID: c.awaitedID,
-		IsChanging: s.hardState.Membership.VoterCount != 0 && !s.isMembershipSettled() || s.applied.Position.Index < c.awaitedIndex,
+		Count: s.voters.getCount(), TargetCount: s.replica.peers.getTargetCount(), AwaitedID: c.awaitedID,
+		IsChanging: s.hardState.Membership.VoterCount != 0 && !s.voters.isAtTarget() || s.applied.Position.Index < c.awaitedIndex,
 	}
 }
 
@@ -201,12 +201,12 @@ func (c *voterChanger) getVoterStatus() VoterStatus {
 // the log and have the same target. Leaders with different cluster files thus do not undo each other's changes.
 func (c *voterChanger) tick() {
 	s := c.session
-	targetCount := s.replica.getTargetCount()
-	if c.awaitedID = 0; !s.serving || s.isMembershipSettled() {
+	targetCount := s.replica.peers.getTargetCount()
+	if c.awaitedID = 0; !s.serving || s.voters.isAtTarget() {
 		return
 	}
 	for id := uint64(targetCount); id >= 1; id-- {
-		if peer := s.peers[id]; peer != nil && (!s.isPeerActive(id) || !peer.ready || peer.targetCount != targetCount || peer.applied < c.awaitedIndex) {
+		if peer := s.transport.links[id]; peer != nil && (!s.transport.isPeerActive(id) || !peer.ready || peer.targetCount != targetCount || peer.applied < c.awaitedIndex) {
 			c.awaitedID = id
 		}
 	}
@@ -216,7 +216,7 @@ func (c *voterChanger) tick() {
 	if c.awaitedIndex > 0 && c.lagTicks <= leadership.MaxLagTicks {
 		c.proposeNextMembership(targetCount)
 	}
-	c.awaitedIndex, c.lagTicks = s.last.Index, 0
+	c.awaitedIndex, c.lagTicks = s.tail.last.Index, 0
 }
 
 // proposeNextMembership changes at most one voter, so that the quorums of successive memberships intersect. It leaves
@@ -225,7 +225,7 @@ func (c *voterChanger) proposeNextMembership(targetCount int) {
 	s := c.session
 	switch current := s.hardState.Membership; {
 	case s.config.ID > uint64(targetCount):
-		s.transferLeadership()
+		s.transfer.transferToAnyFollower()
 	case current.VoterCount < targetCount && current.IsGrowing:
 		c.proposeMembership(wal.Membership{VoterCount: current.VoterCount + 1})
 	case current.VoterCount < targetCount:
@@ -240,13 +240,13 @@ func (c *voterChanger) proposeNextMembership(targetCount int) {
 func (c *voterChanger) recordFirstMembership() {
 	s := c.session
 	if s.hardState.Membership.Position.Index == 0 && c.awaitedIndex == 0 && s.applied.Position.Term == s.leaderTerm {
-		c.proposeMembership(wal.Membership{VoterCount: s.getVoterCount()})
+		c.proposeMembership(wal.Membership{VoterCount: s.voters.getCount()})
 	}
 }
 
 func (c *voterChanger) proposeMembership(next wal.Membership) {
 	if c.session.proposals.proposeEntry(append(wal.StartEntry(nil, wal.EntryMembership), rpc.Encode(&next)...), &pendingEntry{}) {
-		c.awaitedIndex = c.session.last.Index
+		c.awaitedIndex = c.session.tail.last.Index
 	}
 }
 

@@ -4,6 +4,7 @@ package raftgroup
 
 import (
 	"github.com/tinylib/msgp/msgp"
+
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 

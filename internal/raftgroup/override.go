@@ -1,20 +1,47 @@
 package raftgroup
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
+
+// overrideRequest passes an operator's override to the restart rule. It outlives a session, because the override may first have to
+// replace the disk.
+type overrideRequest struct {
+	isRequested bool        // no restart rule has taken the request yet
+	done        func(error) // of the RequestOverride in progress, or nil
+}
+
+// take reports whether a request is waiting, and leaves it to the caller.
+func (o *overrideRequest) take() (isRequested bool) {
+	isRequested, o.isRequested = o.isRequested, false
+	return isRequested
+}
+
+// renew leaves an unfinished request to the next session.
+func (o *overrideRequest) renew() { o.isRequested = o.done != nil }
+
+// finish responds to the request, if there is one.
+func (o *overrideRequest) finish(err error) {
+	if done := o.done; done != nil {
+		*o = overrideRequest{}
+		done(err)
+	}
+}
 
 // RequestOverride is OverrideFloor with a result. It calls done on the loop, once the override is durable or has failed.
 func (r *Replica) RequestOverride(done func(error)) {
 	switch {
-	case r.overrideDone != nil:
+	case r.override.done != nil:
 		done(errors.New("another override is in progress"))
-	case r.session == nil && r.haltCause != nil && !errors.Is(r.haltCause, errOtherHistory), r.session != nil && (r.session.repairing || r.session.isLogOnly):
+	case r.session == nil && r.recovery.haltCause != nil && !errors.Is(r.recovery.haltCause, errOtherHistory), r.session != nil && (r.session.applier.isRepairing || r.session.isLogOnly):
 		done(makeOverrideError(r.Status().Reason))
 	default:
 		r.config.Logger.Warn("the operator overrides the restart rule")
-		r.overrideRequested, r.overrideDone = true, done
+		r.override = overrideRequest{isRequested: true, done: done}
 	}
 }
 
@@ -38,8 +65,8 @@ func (r *Replica) ConfirmServing(finish func(isServing bool)) {
 	case s.serving:
 		r.Read(func(err error) { finish(err == nil) })
 	default:
-		r.callPeers(methodRejoin, func(answers map[uint64]*report) {
-			finish(answers[s.leaderID] != nil && s.peers[s.leaderID].ready)
+		r.peers.callAll(methodRejoin, func(answers map[uint64]*report) {
+			finish(answers[s.leaderID] != nil && s.transport.links[s.leaderID].ready)
 		})
 	}
 }
@@ -48,31 +75,55 @@ func makeOverrideError(reason string) error {
 	return fmt.Errorf("the replica cannot use its data (%s); repair the disk, unpack a complete backup, or move the data directory away to start empty", reason)
 }
 
-// finishOverride answers the request for an override, if there is one.
-func (r *Replica) finishOverride(err error) {
-	if done := r.overrideDone; done != nil {
-		r.overrideRequested, r.overrideDone = false, nil
-		done(err)
-	}
-}
-
 // storeOverride gives the operator's override a number. A crash before it is durable fails the operator's command.
-func (s *session) storeOverride() {
-	s.hardState.Override, s.hardState.OverridePending = s.makeOverrideNumber(), true
-	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: func() { s.replica.finishOverride(nil) }})
+func (rule *restartRule) storeOverride() {
+	s := rule.session
+	s.hardState.Override, s.hardState.OverridePending = rule.makeOverrideNumber(), true
+	s.writes.storeHardState(func() { s.replica.override.finish(nil) })
 }
 
 // retireOverride keeps an applied override from covering a later loss.
-func (s *session) retireOverride() {
+func (rule *restartRule) retireOverride() {
+	s := rule.session
 	if s.hardState.OverridePending && s.applied.Override >= s.hardState.Override {
 		s.hardState.OverridePending = false
-		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+		s.writes.storeHardState(nil)
 	}
 }
 
 // RepeatOverride makes a leader commit another override entry before it serves again.
 func (r *Replica) RepeatOverride() {
 	if s := r.session; s != nil {
-		s.post(func() { s.adoptOverride(s.makeOverrideNumber()) })
+		s.post(func() { s.restart.adoptOverride(s.restart.makeOverrideNumber()) })
+	}
+}
+
+// makeOverrideNumber returns a number above those of all earlier overrides. Terms supply that
+// order even to a replica whose disk is empty.
+func (rule *restartRule) makeOverrideNumber() uint64 {
+	s := rule.session
+	return max(s.hardState.Term, s.hardState.Override, s.applied.Override) + 1
+}
+
+// adoptOverride records an override durably, before any later vote or acknowledgment is sent.
+// Every message carries the number, so a leader that depends on the overridden replica, directly
+// or not, learns it and commits an wal.EntryOverride before it serves.
+func (rule *restartRule) adoptOverride(number uint64) {
+	s := rule.session
+	if number > s.hardState.Override {
+		s.hardState.Override = number
+		s.writes.storeHardState(nil)
+	}
+}
+
+// proposeOverride also starts a generation, because the archive may have the entries that the operator has given up.
+func (a *archiver) proposeOverride() {
+	s := a.session
+	if s.proposals.proposedOverride >= s.hardState.Override || !a.proposeGeneration(false) {
+		return
+	}
+	a.phase, a.requiredIndex, a.waitTicks, a.objection = phaseLocating, s.tail.last.Index, 0, ""
+	if s.proposals.proposeEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), s.hardState.Override), &pendingEntry{}) {
+		s.proposals.proposedOverride = s.hardState.Override
 	}
 }

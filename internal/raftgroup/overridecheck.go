@@ -49,6 +49,6 @@ func (r *Replica) CheckBeforeOverride() error {
 func (s *session) retireCut() {
 	if s.hardState.IsCut && s.replica.Status().Ready {
 		s.hardState.IsCut = false
-		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+		s.writes.storeHardState(nil)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
@@ -25,37 +26,46 @@ const (
 // GetProbeInterval returns the interval at which the owner must check what it reports as CauseDependency.
 // It may be called from any goroutine.
 func (r *Replica) GetProbeInterval() time.Duration {
-	if r.isBusy() {
+	if r.probes.isBusy() {
 		return ProbeInterval
 	}
 	return idleProbeInterval
 }
 
-func (r *Replica) isBusy() bool {
-	return r.config.Loop.Monotonic() < time.Duration(r.busyDeadline.Load())
+// probeServer responds to probes, and counts the nodes that send them. Its methods may be called from any goroutine.
+type probeServer struct {
+	replica *Replica
+
+	busyDeadline atomic.Int64 // the monotonic time until which the group counts as busy
+
+	mutex sync.Mutex
+	// clientDeadlines has the nodes whose probes arrive, each with the time at which its next one is overdue.
+	clientDeadlines map[string]time.Duration
 }
 
-// clientSet holds the nodes whose probes reach a replica, with the time at which the next one is overdue.
-type clientSet struct {
-	mutex     sync.Mutex
-	deadlines map[string]time.Duration
+func (p *probeServer) markBusy(now time.Duration) { p.busyDeadline.Store(int64(now + busyTime)) }
+
+func (p *probeServer) isBusy() bool {
+	return p.replica.config.Loop.Monotonic() < time.Duration(p.busyDeadline.Load())
 }
 
 // handleProbe runs off the loop, so that the load of a leader does not count as network delay.
-func (r *Replica) handleProbe(request *probeRequest, reply func(*probeReply, error)) {
+func (p *probeServer) handleProbe(request *probeRequest, reply func(*probeReply, error)) {
+	r := p.replica
 	if request.Client != "" {
-		r.clients.mutex.Lock()
-		r.clients.deadlines[request.Client] = r.config.Loop.Monotonic() + min(request.Interval, idleProbeInterval) + callTimeout
-		r.clients.mutex.Unlock()
+		p.mutex.Lock()
+		p.clientDeadlines[request.Client] = r.config.Loop.Monotonic() + min(request.Interval, idleProbeInterval) + callTimeout
+		p.mutex.Unlock()
 	}
 	reply(&probeReply{Leader: r.Status().Leader, Interval: r.GetProbeInterval()}, nil)
 }
 
-func (c *clientSet) countActive(now time.Duration) int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.deadlines, func(_ string, deadline time.Duration) bool { return deadline < now })
-	return len(c.deadlines)
+// countClients returns the number of nodes whose next probe is not overdue.
+func (p *probeServer) countClients(now time.Duration) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.clientDeadlines, func(_ string, deadline time.Duration) bool { return deadline < now })
+	return len(p.clientDeadlines)
 }
 
 // Prober shows replicas that a client node reaches them, so that a leader hands over to a follower that
@@ -131,7 +141,7 @@ func (r *Replica) probeDependency() {
 			if !hasLeader {
 				reason = "no leader of " + r.config.DependencyName + " responds"
 			}
-			r.setUnfit(leadership.CauseDependency, reason)
+			r.ineligibility.update(leadership.CauseDependency, reason)
 		},
 	}
 	prober.Start()

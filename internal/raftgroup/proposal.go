@@ -57,6 +57,13 @@ type proposalQueue struct {
 	pendingCount, pendingBytes int
 }
 
+// startTerm links the first entry of a new leader to the end of its log, which is durable.
+func (queue *proposalQueue) startTerm() {
+	log := queue.session.log
+	last, _ := log.GetEntryID(log.GetLast().Index)
+	queue.link = last.Checksum
+}
+
 func (queue *proposalQueue) enqueueCommand(command []byte, done func(any, error)) error {
 	if len(command) > MaxCommandBytes {
 		return fmt.Errorf("%w: command of %d bytes exceeds the limit of %d", rpc.ErrRejected, len(command), MaxCommandBytes)
@@ -141,8 +148,7 @@ func (queue *proposalQueue) flushRequests() {
 func (queue *proposalQueue) requestReadIndex(pending *pendingEntry) {
 	s := queue.session
 	queue.lastReadNumber++
-	pending.index, pending.archiveCall = queue.lastReadNumber, s.archiver.callCount+1
-	s.archiver.awaitedCall = pending.archiveCall
+	pending.index, pending.archiveCall = queue.lastReadNumber, s.archiver.requestConfirmation()
 	queue.unconfirmedReads = append(queue.unconfirmedReads, pending)
 	queue.adjustPendingTotals(pending, +1)
 	s.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, pending.index))
@@ -163,8 +169,8 @@ func (queue *proposalQueue) proposeEntry(data []byte, pending *pendingEntry) (ac
 		return false
 	}
 	header, _ := wal.SplitEntry(data)
-	s.last, queue.link = wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}, header.Checksum
-	pending.index = s.last.Index
+	queue.link = header.Checksum
+	pending.index = s.tail.trackProposal(s.leaderTerm)
 	queue.proposed = append(queue.proposed, pending)
 	queue.adjustPendingTotals(pending, +1)
 	s.replica.metrics.entries.Inc()

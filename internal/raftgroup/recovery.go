@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +12,6 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
 )
 
@@ -30,36 +30,62 @@ const (
 // errPanic marks a violated assertion. Reopening rebuilds all memory and repeats the restart rule.
 var errPanic = errors.New("panic")
 
-// fail ends the session and starts the recovery that suits cause.
-func (s *session) fail(cause error) {
-	if s.detached {
-		return
-	}
-	r := s.replica
+// recovery leads from a failed session to the next one. By the cause of the failure, it reopens the disk, replaces only the
+// state database, or replaces the disk. It deletes data only after a leader has committed an entry without this replica.
+type recovery struct {
+	replica *Replica
+
+	haltCause   error         // of the last session that failed
+	unusable    *unusableDisk // of the last session that failed, until its recovery ends
+	reopenDelay time.Duration
+	// haltedReport, unless it is nil, is the response to restarted peers while no session is open. The replica
+	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
+	haltedReport *report
+	// hasReplacedState means that the state is a peer's and has not been loaded yet. That peer has its external state too.
+	hasReplacedState bool
+	hasReplacedDisk  atomic.Bool // by replaceDiskFromArchive, until the replica is ready
+	// supersededHead is that of an archive whose history the replica has given up for a peer's.
+	supersededHead walarchive.Head
+	// appliedBeforeDeletion is the applied index of a session whose files were deleted, until the next one has opened the disk.
+	appliedBeforeDeletion uint64
+}
+
+func (rec *recovery) takeAppliedBeforeDeletion() (index uint64) {
+	index, rec.appliedBeforeDeletion = rec.appliedBeforeDeletion, 0
+	return index
+}
+
+func (rec *recovery) observeStateLoaded() { rec.hasReplacedState = false }
+
+func (rec *recovery) observeReady() { rec.hasReplacedDisk.Store(false) }
+
+// handleFailure ends the session s and starts the recovery that suits cause.
+func (rec *recovery) handleFailure(s *session, cause error) {
+	r := rec.replica
 	r.config.Logger.Error("replica halted", "error", cause)
 	r.metrics.failures.Inc()
-	r.session, r.haltCause = nil, cause
+	r.session, rec.haltCause = nil, cause
 	if errors.Is(cause, errFilesDeleted) {
-		r.appliedBeforeDeletion = s.applied.Position.Index
+		rec.appliedBeforeDeletion = s.applied.Position.Index
 	}
 	isUnusable := storage.IsCorruption(cause) || errors.Is(cause, errOtherHistory)
-	r.unusable = &unusableDisk{lossReport: report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}}
+	rec.unusable = &unusableDisk{lossReport: report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}}
 	isStateCorrupt := errors.Is(cause, storage.ErrStateCorrupt) || pebble.IsCorruptionError(cause)
 	switch {
 	case isStateCorrupt && s.opened:
-		r.haltedReport = s.makeReport()
-		r.haltedReport.LogOnly = true
+		rec.haltedReport = s.makeReport()
+		rec.haltedReport.LogOnly = true
 	case isStateCorrupt:
-		r.haltedReport = nil // until openLogOnly has read the log
+		rec.haltedReport = nil // until openLogOnly has read the log
 	case isUnusable:
-		r.haltedReport = new(r.unusable.lossReport)
+		rec.haltedReport = new(rec.unusable.lossReport)
 	case s.opened:
-		r.haltedReport = s.makeReport()
+		rec.haltedReport = s.makeReport()
 	}
-	if !errors.Is(cause, errOtherHistory) || !r.overrideRequested {
-		r.finishOverride(makeOverrideError(cause.Error()))
+	if !errors.Is(cause, errOtherHistory) || !r.override.isRequested {
+		r.override.finish(makeOverrideError(cause.Error()))
 	}
-	r.finishDiscard(cause)
+	r.discarder.finish(cause)
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
 	s.fence.Activate(cause)
 	s.detach()
@@ -68,23 +94,42 @@ func (s *session) fail(cause error) {
 		maxDelay = maxRejoinDelay
 	}
 	if r.config.Loop.Monotonic()-s.startTime > maxRejoinDelay {
-		r.reopenDelay = 0
+		rec.reopenDelay = 0
 	}
-	s.releaseInBackground(func() {
+	r.releaseSession(s, func() {
 		switch {
 		case isStateCorrupt:
-			r.openLogOnly()
+			rec.openLogOnly()
 		case isUnusable:
-			r.awaitHealthyGroup(r.unusable)
+			rec.awaitHealthyGroup(rec.unusable)
 		case storage.IsTransient(cause) || errors.Is(cause, errPanic):
-			r.retryLater(maxDelay, r.openSession)
+			rec.retryLater(maxDelay, r.openSession)
 		}
 	})
 }
 
-func (r *Replica) retryLater(maxDelay time.Duration, attempt func()) {
-	r.reopenDelay = min(max(2*r.reopenDelay, minReopenDelay), maxDelay)
-	r.config.Loop.After(r.reopenDelay, attempt)
+// acceptLoss follows the failure of a session whose history an override has given up. lastReplay may be nil.
+func (rec *recovery) acceptLoss(lastReplay *replayResult) {
+	rec.unusable.isLossAccepted = true
+	if lastReplay != nil {
+		rec.supersededHead = lastReplay.head
+	}
+}
+
+// yieldToArchive follows the failure of a session whose history the archive with head has replaced.
+func (rec *recovery) yieldToArchive(head walarchive.Head) {
+	rec.unusable.archiveEnd = wal.Position{Term: head.Last.Term, Index: head.Last.Index}
+}
+
+// reopenWithoutReport opens the disk again, to shorten the log. Until then, peers get no report of it.
+func (rec *recovery) reopenWithoutReport() {
+	rec.haltedReport = nil
+	rec.end(rec.replica.openSession)
+}
+
+func (rec *recovery) retryLater(maxDelay time.Duration, attempt func()) {
+	rec.reopenDelay = min(max(2*rec.reopenDelay, minReopenDelay), maxDelay)
+	rec.replica.config.Loop.After(rec.reopenDelay, attempt)
 }
 
 // unusableDisk describes the disk of a halted replica that has to be repaired or replaced.
@@ -101,93 +146,76 @@ type unusableDisk struct {
 
 // awaitHealthyGroup discards an unusable disk once a leader has committed an entry without this
 // replica. A fault that all replicas share, such as a bug, therefore deletes nothing.
-func (r *Replica) awaitHealthyGroup(unusable *unusableDisk) {
-	if r.stopped || r.unusable != unusable {
+func (rec *recovery) awaitHealthyGroup(unusable *unusableDisk) {
+	r := rec.replica
+	if r.stopped || rec.unusable != unusable {
 		return
 	}
-	renameDisk := func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) }
-	if r.overrideRequested || unusable.isLossAccepted {
+	renameDisk := func() { rec.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) }
+	if r.override.isRequested || unusable.isLossAccepted {
 		renameDisk()
 		return
 	}
 	if unusable.archiveEnd != (wal.Position{}) {
-		r.awaitYieldingPeers(unusable)
+		rec.awaitYieldingPeers(unusable)
 		return
 	}
-	r.callPeers(methodRejoin, func(answers map[uint64]*report) {
-		mayBeOnlyCopy := errors.Is(r.haltCause, errOtherHistory)
+	r.peers.callAll(methodRejoin, func(answers map[uint64]*report) {
+		mayBeOnlyCopy := errors.Is(rec.haltCause, errOtherHistory)
 		for _, answer := range answers {
 			mayBeOnlyCopy = mayBeOnlyCopy || answer.KnownOverride > unusable.lossReport.KnownOverride
 		}
 		switch {
-		case r.unusable != unusable:
+		case rec.unusable != unusable:
 		case len(answers) == 0:
-			r.handleUnhealthyGroup(unusable)
+			rec.handleUnhealthyGroup(unusable)
 		case mayBeOnlyCopy:
-			r.haltedReport = &unusable.lossReport
-			r.endRecovery(renameDisk)
+			rec.haltedReport = &unusable.lossReport
+			rec.end(renameDisk)
 		default:
-			r.haltedReport = &unusable.lossReport
-			r.endRecovery(r.discardDisk)
+			rec.haltedReport = &unusable.lossReport
+			rec.end(rec.discardDisk)
 		}
 	})
 }
 
 // awaitYieldingPeers keeps the replica halted while a peer has a history that excludes the archive's, because an empty
 // disk would copy that history again. Each leader of it yields, and then the replicas that are left without one.
-func (r *Replica) awaitYieldingPeers(unusable *unusableDisk) {
-	r.callPeers(methodReport, func(reports map[uint64]*report) {
+func (rec *recovery) awaitYieldingPeers(unusable *unusableDisk) {
+	r := rec.replica
+	r.peers.callAll(methodReport, func(reports map[uint64]*report) {
 		hasOtherHistory := false
 		for _, peer := range reports {
 			hasOtherHistory = hasOtherHistory || excludesPosition(peer.Applied.Lineage, unusable.archiveEnd)
 		}
 		unusable.unhealthyCount++
 		unusable.isLossAccepted = !hasOtherHistory || unusable.unhealthyCount >= maxYieldWaitCount
-		r.config.Loop.After(minReopenDelay, func() { r.awaitHealthyGroup(unusable) })
+		r.config.Loop.After(minReopenDelay, func() { rec.awaitHealthyGroup(unusable) })
 	})
 }
 
-// callPeers calls method on all other replicas, and then done with the successful answers by ID.
-func (r *Replica) callPeers(method *rpc.Method[address, report], done func(map[uint64]*report)) {
-	answers, awaitedCount := make(map[uint64]*report), len(r.peerIDs)+1
-	countResponse := func() {
-		if awaitedCount--; awaitedCount == 0 {
-			done(answers)
-		}
-	}
-	for _, id := range r.peerIDs {
-		method.Go(r.config.Peers[id], new(r.makeAddress(id)), callTimeout, func(answer *report, err error) {
-			r.config.Loop.Post(func() {
-				if err == nil {
-					answers[id] = answer
-				}
-				countResponse()
-			})
-		})
-	}
-	countResponse()
-}
-
 // handleUnhealthyGroup tries to make use of the disk whenever the others have had time to elect a leader.
-func (r *Replica) handleUnhealthyGroup(unusable *unusableDisk) {
-	r.config.Loop.After(minReopenDelay, func() { r.awaitHealthyGroup(unusable) })
+func (rec *recovery) handleUnhealthyGroup(unusable *unusableDisk) {
+	r := rec.replica
+	r.config.Loop.After(minReopenDelay, func() { rec.awaitHealthyGroup(unusable) })
 	if unusable.unhealthyCount++; unusable.unhealthyCount%unhealthyCountPerRepair != 0 {
 		return
 	}
-	if r.haltedReport != nil && r.haltedReport.Incomplete && r.haltedReport.Last.Index == 0 && !errors.Is(r.haltCause, errOtherHistory) {
-		r.replaceDiskFromArchive(func() bool { return r.unusable == unusable })
+	if rec.haltedReport != nil && rec.haltedReport.Incomplete && rec.haltedReport.Last.Index == 0 && !errors.Is(rec.haltCause, errOtherHistory) {
+		rec.replaceDiskFromArchive(func() bool { return rec.unusable == unusable })
 	}
 	if r.session != nil {
-		r.session.findStateSource()
+		rec.findStateSource(r.session)
 	} else {
-		r.retryUnreadableDisk()
+		rec.retryUnreadableDisk()
 	}
 }
 
 // replaceDiskFromArchive sets aside a disk that already counts as lost and that no peer has replaced, if the archive was
 // complete and isNeeded still holds. It does so once until the replica is ready, so that a bug does not fill the disk.
-func (r *Replica) replaceDiskFromArchive(isNeeded func() bool) {
-	if r.config.Archive == nil || r.hasReplacedDisk.Load() {
+func (rec *recovery) replaceDiskFromArchive(isNeeded func() bool) {
+	r := rec.replica
+	if r.config.Archive == nil || rec.hasReplacedDisk.Load() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -195,41 +223,34 @@ func (r *Replica) replaceDiskFromArchive(isNeeded func() bool) {
 	var head walarchive.Head
 	var err error
 	r.config.Loop.Go(func() { head, err = r.config.Archive.FindHead(ctx) }, func() {
-		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsCorrupt && !r.stopped && isNeeded() && !r.hasReplacedDisk.Swap(true) {
-			r.endRecovery(func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) })
+		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsCorrupt && !r.stopped && isNeeded() && !rec.hasReplacedDisk.Swap(true) {
+			rec.end(func() { rec.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) })
 		}
 	})
 }
 
-func (r *Replica) retryUnreadableDisk() {
-	if errors.Is(r.haltCause, storage.ErrUnreadable) {
-		r.endRecovery(r.openSession)
+func (rec *recovery) retryUnreadableDisk() {
+	if errors.Is(rec.haltCause, storage.ErrUnreadable) {
+		rec.end(rec.replica.openSession)
 	}
 }
 
-// endRecovery stops awaitHealthyGroup, closes the session of a damaged state if there is one, and calls next.
-func (r *Replica) endRecovery(next func()) {
+// end stops awaitHealthyGroup, closes the session of a damaged state if there is one, and calls next.
+func (rec *recovery) end(next func()) {
+	r := rec.replica
 	s := r.session
-	if r.unusable = nil; s == nil {
+	if rec.unusable = nil; s == nil {
 		next()
 		return
 	}
 	s.detach()
-	s.releaseInBackground(next)
-}
-
-func (s *session) releaseInBackground(next func()) {
-	r := s.replica
-	r.session, r.releasing = nil, s
-	r.config.Loop.Go(s.closeFiles, func() {
-		r.releasing = nil
-		next()
-	})
+	r.releaseSession(s, next)
 }
 
 // renameDisk keeps all local data under names with suffix, and reopens the replica empty. A crash in between
 // leaves external state that is ahead of an empty database, which ExternalState allows.
-func (r *Replica) renameDisk(suffix string) {
+func (rec *recovery) renameDisk(suffix string) {
+	r := rec.replica
 	if r.stopped {
 		return
 	}
@@ -244,7 +265,7 @@ func (r *Replica) renameDisk(suffix string) {
 		}
 		if err != nil {
 			r.setStatus(Status{Reason: fmt.Sprintf("halted: setting the local data aside: %v", err)})
-			r.retryLater(maxReopenDelay, func() { r.renameDisk(suffix) })
+			rec.retryLater(maxReopenDelay, func() { rec.renameDisk(suffix) })
 			return
 		}
 		r.openSession()
@@ -253,7 +274,8 @@ func (r *Replica) renameDisk(suffix string) {
 
 // discardDisk deletes all local data. A crash in between leaves a corrupt, old or empty disk,
 // each of which the next start handles.
-func (r *Replica) discardDisk() {
+func (rec *recovery) discardDisk() {
+	r := rec.replica
 	if r.stopped {
 		return
 	}
@@ -269,7 +291,7 @@ func (r *Replica) discardDisk() {
 	}, func() {
 		if err != nil {
 			r.setStatus(Status{Reason: fmt.Sprintf("halted: discarding the corrupt disk: %v", err)})
-			r.retryLater(maxReopenDelay, r.discardDisk)
+			rec.retryLater(maxReopenDelay, rec.discardDisk)
 			return
 		}
 		r.openSession()

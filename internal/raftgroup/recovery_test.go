@@ -115,11 +115,11 @@ func TestEntriesAfterTheLossOfTheOnlySegmentAreKept(t *testing.T) {
 	g.startAll()
 	g.commit(3)
 	g.checkConvergence()
-	expected := member.replica.session.last
+	expected := member.replica.session.tail.last
 	g.Isolate(member.Name)
 	member.restartWithDisk(member.Disk)
 	g.Run(time.Second)
-	if last := member.replica.session.last; last != expected {
+	if last := member.replica.session.tail.last; last != expected {
 		t.Errorf("the log ends at %v after a restart, expected %v", last, expected)
 	}
 }

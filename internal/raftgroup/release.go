@@ -27,8 +27,8 @@ type releaser struct {
 	index uint64
 	// awaitedIndex is that of the last notice that has waited for a write.
 	awaitedIndex uint64
-	// held are the entries that Raft has handed out as committed and durable, and that are not applied.
-	held        []*raftpb.Entry
+	// committed are the entries that Raft has handed out as committed and durable, and that are not applied.
+	committed   []*raftpb.Entry
 	isScheduled bool
 }
 
@@ -65,6 +65,14 @@ func (s *session) getCommitIndex() uint64 {
 	return min(s.node.BasicStatus().GetCommit(), s.log.GetLast().Index)
 }
 
+// addCommitted takes entries that Raft has handed out for applying.
+func (r *releaser) addCommitted(entries []*raftpb.Entry) {
+	r.committed = append(r.committed, entries...)
+}
+
+// reset forgets the commits of a stopped Raft node.
+func (r *releaser) reset() { r.index, r.committed = 0, nil }
+
 // hasReleasedBacklog reports whether any entry could be applied now.
 func (r *releaser) hasReleasedBacklog() bool { return r.index > r.session.applied.Position.Index }
 
@@ -89,19 +97,19 @@ func (r *releaser) scheduleApply() {
 	}
 }
 
-// countReleasedEntries includes the held entries that a snapshot has covered.
+// countReleasedEntries includes the committed entries that a snapshot has covered.
 func (r *releaser) countReleasedEntries() int {
 	lastIndex := max(r.index, r.session.applied.Position.Index)
-	return sort.Search(len(r.held), func(i int) bool { return r.held[i].GetIndex() > lastIndex })
+	return sort.Search(len(r.committed), func(i int) bool { return r.committed[i].GetIndex() > lastIndex })
 }
 
 func (r *releaser) applyReleasedEntries() {
 	s := r.session
 	node := s.node
-	entries := r.held[:r.countReleasedEntries()]
-	r.isScheduled, r.held = false, r.held[len(entries):]
+	entries := r.committed[:r.countReleasedEntries()]
+	r.isScheduled, r.committed = false, r.committed[len(entries):]
 	for _, entry := range entries {
-		if entry.GetIndex() > s.applied.Position.Index && (!s.applyAndComplete(entry) || s.node != node) {
+		if entry.GetIndex() > s.applied.Position.Index && (!s.applier.applyAndComplete(entry) || s.node != node) {
 			return
 		}
 	}
@@ -115,7 +123,7 @@ func (r *releaser) applyReleasedEntries() {
 func (r *releaser) queueReleaseNotices() {
 	s := r.session
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		peer := s.peers[id]
+		peer := s.transport.links[id]
 		released, _ := s.log.GetEntryID(min(r.index, progress.Next-1))
 		if peer == nil || peer.isDeferred || s.config.Peers[id] == nil || progress.Match == 0 || released.Index <= peer.applied {
 			return
@@ -134,9 +142,9 @@ func (r *releaser) queueReleaseNotices() {
 func (r *releaser) receiveReleaseNotice(m *message) {
 	s := r.session
 	notice := wal.EntryID{Term: m.LogTerm, Index: m.Index, Checksum: uint32(m.Commit)}
-	if node := s.node; s.writes.busy && notice.Index > max(s.log.GetLast().Index, r.awaitedIndex) && notice.Index <= s.last.Index {
+	if node := s.node; s.writes.isBusy && notice.Index > max(s.log.GetLast().Index, r.awaitedIndex) && notice.Index <= s.tail.last.Index {
 		r.awaitedIndex = notice.Index
-		s.enqueueWrite(writeRequest{done: func() {
+		s.writes.enqueue(writeRequest{done: func() {
 			if s.node == node {
 				r.acceptReleaseNotice(notice)
 			}
@@ -148,11 +156,11 @@ func (r *releaser) receiveReleaseNotice(m *message) {
 // acceptReleaseNotice is safe with a notice of any age and sender, because it names a whole log.
 func (r *releaser) acceptReleaseNotice(notice wal.EntryID) {
 	s := r.session
-	if s.download != nil || notice.Index <= max(r.index, s.applied.Position.Index) || notice.Index > s.getCommitIndex() {
+	if s.downloads.current != nil || notice.Index <= max(r.index, s.applied.Position.Index) || notice.Index > s.getCommitIndex() {
 		return
 	}
 	// The durable log may end with entries that a queued write replaces.
-	if own, _ := s.log.GetEntryID(notice.Index); own.Term != notice.Term || s.findTerm(notice.Index) != notice.Term {
+	if own, _ := s.log.GetEntryID(notice.Index); own.Term != notice.Term || s.tail.findTerm(notice.Index) != notice.Term {
 		return
 	} else if !wal.IsChecksumCompatible(own.Checksum, notice.Checksum) {
 		s.replay.requestReplay(fmt.Sprintf("the leader has released another entry at %v", wal.Position{Term: own.Term, Index: own.Index}))

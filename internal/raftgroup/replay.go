@@ -92,6 +92,17 @@ func (p *replayer) probeArchive() {
 	}
 }
 
+// observeJoin follows the start of the Raft node.
+func (p *replayer) observeJoin() {
+	p.isNeeded = false
+	if !p.isRollback {
+		p.waitTicks = replayIntervalTicks
+	}
+}
+
+// discardResult makes the next hasConsultedArchive compare the replica with the archive again.
+func (p *replayer) discardResult() { p.isNeeded, p.result = false, nil }
+
 // requestReplay follows evidence that the replica's group was rolled back or copied while it ran.
 func (p *replayer) requestReplay(cause string) {
 	if !p.isRollback {
@@ -170,12 +181,12 @@ func (p *replayer) compareWithArchive() {
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
 		switch isJoining := s.restart.hasFloor && s.node == nil; {
-		case isJoining || s.download != nil && (!s.download.complete || s.download.accepted) || s.leaderID != raft.None && !p.isRollback:
-		case head.Generation != 0 && head == s.replica.supersededHead && !p.isRollback:
+		case isJoining || s.downloads.current != nil && (!s.downloads.current.complete || s.downloads.current.accepted) || s.leaderID != raft.None && !p.isRollback:
+		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:
 			p.recordReplayResult(head, "the archive has a history that an operator has given up")
 		case !p.isRollback && p.isOverrideUnarchived(head):
 			p.recordReplayResult(head, "the archive precedes an override")
-		case !p.isRollback && !s.writes.busy && p.hasArchiveHead(head):
+		case !p.isRollback && !s.writes.isBusy && p.hasArchiveHead(head):
 			p.recordReplayResult(head, "")
 		default:
 			p.startReplay(head)
@@ -193,7 +204,7 @@ func (p *replayer) isOverrideUnarchived(head walarchive.Head) bool {
 func (p *replayer) startReplay(head walarchive.Head) {
 	run := &replayRun{head: head, generation: head.Generation}
 	p.run = run
-	p.session.abortDownload() // A complete one waits for a leader, which may not come.
+	p.session.downloads.abort() // A complete one waits for a leader, which may not come.
 	p.session.stopNode(func() { p.continueReplay(run) })
 }
 
@@ -233,7 +244,7 @@ func (p *replayer) continueReplay(run *replayRun) {
 }
 
 func (p *replayer) getLastReplayedIndex() uint64 {
-	return cmp.Or(p.session.replica.lastKeptIndex.Load(), math.MaxUint64)
+	return cmp.Or(p.session.replica.discarder.lastKeptIndex.Load(), math.MaxUint64)
 }
 
 // finishReplay starts the Raft node again, if the replica had joined.
@@ -242,7 +253,7 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 	p.run = nil
 	switch {
 	case err == nil:
-		s.config.Logger.Info("the replica has all entries of the archive", "last", s.last)
+		s.config.Logger.Info("the replica has all entries of the archive", "last", s.tail.last)
 		p.recordReplayResult(run.head, "")
 	case errors.Is(err, walarchive.ErrCorrupt) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded):
 		s.config.Logger.Error("replaying the archive failed", "error", err)
@@ -252,14 +263,15 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 		p.recordReplayResult(run.head, "reading the archive failed: "+err.Error())
 		p.waitTicks = archiveRetryTicks
 	}
-	if s.restart.queries = nil; !s.restart.hasFloor {
+	s.restart.discardRound()
+	if !s.restart.hasFloor {
 		return
 	}
 	if p.isRollback {
 		s.hardState.Term, s.hardState.Vote = s.makeHistoryTerm(s.hardState.Term), raft.None
 	}
 	p.isRollback = false
-	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: s.startNode})
+	s.writes.storeHardState(s.startNode)
 }
 
 // isSupersededBy reports whether generation began after the applied state's history. If the two conflict, an operator has
@@ -292,7 +304,7 @@ func (p *replayer) resolveArchiveConflict(run *replayRun) {
 		return
 	}
 	p.session.failWithOtherHistory()
-	p.session.replica.unusable.archiveEnd = wal.Position{Term: run.head.Last.Term, Index: run.head.Last.Index}
+	p.session.replica.recovery.yieldToArchive(run.head)
 }
 
 // replayLog stores and applies the archived entries that follow the applied one.
@@ -330,8 +342,8 @@ func (p *replayer) replayLog(run *replayRun) {
 			}
 		}
 		p.prepareReplayedTerm(id.Term)
-		s.trackEntries(missing)
-		s.enqueueWrite(writeRequest{entries: missing, done: func() { p.applyReplayedEntries(run, entries) }})
+		s.tail.trackEntries(missing)
+		s.writes.enqueue(writeRequest{entries: missing, done: func() { p.applyReplayedEntries(run, entries) }})
 	})
 }
 
@@ -341,7 +353,7 @@ func (p *replayer) prepareReplayedTerm(term uint64) {
 	if term > s.hardState.Term {
 		s.hardState.Incomplete = s.makeReport().isEmpty()
 		s.hardState.Term, s.hardState.Vote = term, raft.None
-		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+		s.writes.storeHardState(nil)
 	}
 }
 
@@ -349,7 +361,7 @@ func (p *replayer) prepareReplayedTerm(term uint64) {
 func (p *replayer) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) {
 	p.session.post(func() {
 		for byteCount := 0; len(entries) > 0 && byteCount < maxMessageBytes; entries = entries[1:] {
-			if byteCount += len(entries[0].GetData()); !p.session.applyAndComplete(entries[0]) {
+			if byteCount += len(entries[0].GetData()); !p.session.applier.applyAndComplete(entries[0]) {
 				return
 			}
 		}
@@ -411,45 +423,20 @@ func (p *replayer) replayOwnLog(run *replayRun, lastIndex uint64) {
 	p.applyReplayedEntries(run, entries)
 }
 
-// downloadArchivedSnapshot is a download with the archive as its source.
+// downloadArchivedSnapshot copies snapshot and installs it.
 func (p *replayer) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.Snapshot) {
 	s := p.session
-	s.config.Logger.Info("copying a snapshot from the archive", "generation", snapshot.Generation, "index", snapshot.Index)
-	d := &download{}
-	s.download = d
-	finish := func(err error) {
+	s.downloads.copyFromArchive(snapshot, func(d *download, err error) {
 		switch {
 		case err == nil:
 			p.prepareReplayedTerm(d.applied.Position.Term)
-			s.last, s.lineage = d.applied.Position, d.applied.Lineage
-			s.enqueueWrite(writeRequest{install: d, done: func() { s.post(func() { p.continueReplay(run) }) }})
+			s.tail.trackSnapshot(&d.applied)
+			s.writes.enqueue(writeRequest{install: d, done: func() { s.post(func() { p.continueReplay(run) }) }})
 		case !errors.Is(err, walarchive.ErrCorrupt) && (storage.IsCorruption(err) || errors.Is(err, storage.ErrStorage)):
 			s.fail(err)
 		default:
-			s.abortDownload()
+			s.downloads.abort()
 			p.finishReplay(run, err)
-		}
-	}
-	var state *stateStore
-	var applied appliedRecord
-	var readError error
-	s.runWork(func() (err error) {
-		if state, err = s.disk.createState(); err != nil {
-			return err
-		}
-		if readError = snapshot.ReadState(s.ctx, state.WriteBatch); readError != nil {
-			return state.Fence.GetError()
-		}
-		if err = state.Flush(); err == nil {
-			applied, err = state.readFlushedRecord()
-		}
-		return err
-	}, func() {
-		d.state, d.applied = state, applied
-		if external, ok := s.config.StateMachine.(ArchivedState); ok && readError == nil {
-			external.ImportExternal(snapshot, state.Pebble, func(err error) { s.post(func() { finish(err) }) })
-		} else {
-			finish(readError)
 		}
 	})
 }

@@ -10,10 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/walarchive"
 )
 
 var (
@@ -43,40 +41,24 @@ type Status struct {
 }
 
 // Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be called from any
-// goroutine, and all other methods only on the loop.
+// goroutine, and all other methods only on the loop. It owns the state that outlives a session.
 type Replica struct {
 	config  Config
-	peerIDs []uint64 // sorted, without config.ID
 	metrics *metrics
 
 	session *session // nil after a failure, until the next attempt to open the disk
 	// releasing is the failed session while its files are being closed.
-	releasing         *session
-	stopped           bool
-	overrideRequested bool          // OverrideFloor was called while session could not act on it
-	overrideDone      func(error)   // of the RequestOverride in progress
-	haltCause         error         // of the last session that failed
-	unusable          *unusableDisk // of the last session that failed, until its recovery ends
-	// hasReplacedState means that the state is a peer's and has not been loaded yet. That peer has its external state too.
-	hasReplacedState bool
-	// supersededHead is that of an archive whose history the replica has given up for a peer's.
-	supersededHead walarchive.Head
-	reopenDelay    time.Duration
-	unfitCauses    leadership.Cause
-	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
-	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
-	haltedReport *report
+	releasing *session
+	stopped   bool
 
-	// lastKeptIndex, unless it is 0, is the argument of DiscardEntriesAfter, until the replica is ready.
-	lastKeptIndex   atomic.Uint64
-	discardDone     func(error)
-	hasReplacedDisk atomic.Bool // by replaceDiskFromArchive, until the replica is ready
-	// appliedBeforeDeletion is the applied index of a session whose files were deleted, until the next one has opened the disk.
-	appliedBeforeDeletion uint64
+	peers         peerSet
+	probes        probeServer
+	recovery      recovery
+	override      overrideRequest
+	discarder     entryDiscarder
+	ineligibility causeSet
 
-	clients      clientSet
-	busyDeadline atomic.Int64               // the monotonic time until which the group counts as busy
-	sharedState  atomic.Pointer[stateStore] // the latest that was open
+	sharedState atomic.Pointer[stateStore] // the latest that was open
 	// discardedCorruption describes damaged data without which the replica has started, until it is ready.
 	discardedCorruption atomic.Pointer[error]
 
@@ -92,9 +74,13 @@ func Start(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{config: config.applyDefaults(), status: Status{Reason: reasonOpening}}
-	r.indexPeers()
+	r.peers = peerSet{replica: r, config: &r.config}
+	r.peers.sortIDs()
+	r.probes = probeServer{replica: r, clientDeadlines: make(map[string]time.Duration)}
+	r.recovery.replica = r
+	r.discarder.replica = r
+	r.ineligibility.logger = config.Logger
 	r.metrics = newMetrics(config.Registerer, r.Status)
-	r.clients.deadlines = make(map[string]time.Duration)
 	if config.DiscardedCorruption != nil {
 		r.discardedCorruption.Store(&config.DiscardedCorruption)
 	}
@@ -191,13 +177,13 @@ func (r *Replica) HaltCause() error {
 	if r.session != nil {
 		return nil
 	}
-	return r.haltCause
+	return r.recovery.haltCause
 }
 
 // TransferLeadership asks the most up-to-date follower to take over, if this replica leads.
 func (r *Replica) TransferLeadership() {
 	if s := r.session; s != nil {
-		s.post(s.transferLeadership)
+		s.post(s.transfer.transferToAnyFollower)
 	}
 }
 
@@ -222,8 +208,8 @@ func (r *Replica) Status() Status {
 func (r *Replica) setStatus(status Status) {
 	if status.Ready {
 		r.discardedCorruption.Store(nil)
-		r.hasReplacedDisk.Store(false)
-		r.lastKeptIndex.Store(0)
+		r.recovery.observeReady()
+		r.discarder.observeReady()
 	}
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
@@ -233,7 +219,7 @@ func (r *Replica) setStatus(status Status) {
 // Stop ends the replica and closes its files. It blocks until disk operations in progress end.
 func (r *Replica) Stop() {
 	r.stopped = true
-	r.finishOverride(storage.ErrNotOpen)
+	r.override.finish(storage.ErrNotOpen)
 	if s := r.session; s != nil {
 		r.session, r.releasing = nil, s
 		s.detach()

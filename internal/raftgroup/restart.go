@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -69,13 +68,13 @@ type peerQuery struct {
 func (rule *restartRule) tick() {
 	s := rule.session
 	rule.ageTicks++
-	if s.replica.overrideRequested && rule.hasFloor == (s.node != nil) {
-		s.replica.overrideRequested, rule.overridden, rule.queries = false, true, nil
+	if rule.hasFloor == (s.node != nil) && s.replica.override.take() {
+		rule.overridden, rule.queries = true, nil
 		if rule.hasFloor {
 			s.raiseTerm(s.makeHistoryTerm(s.hardState.Term))
-			s.storeOverride()
+			s.restart.storeOverride()
 		} else {
-			s.replay.isNeeded, s.replay.result = false, nil // An earlier generation may be of use now.
+			s.replay.discardResult() // An earlier generation may be of use now.
 		}
 	}
 	if rule.atFloor {
@@ -83,11 +82,11 @@ func (rule *restartRule) tick() {
 	}
 	if rule.queries == nil {
 		rule.queries = make(map[uint64]*peerQuery)
-		for _, id := range s.replica.peerIDs {
+		for _, id := range s.replica.peers.ids {
 			rule.queries[id] = &peerQuery{}
 		}
 	}
-	for _, id := range s.replica.peerIDs {
+	for _, id := range s.replica.peers.ids {
 		switch query := rule.queries[id]; {
 		case query.inFlight:
 		case query.report == nil:
@@ -102,13 +101,13 @@ func (rule *restartRule) tick() {
 func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
 	s := rule.session
 	query.inFlight = true
-	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.makeAddress(id), rule.fenceTerm}, callTimeout, func(answer *report, err error) {
+	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.peers.makeAddress(id), rule.fenceTerm}, callTimeout, func(answer *report, err error) {
 		s.post(func() {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
 			}
 			if *query = (peerQuery{err: err, report: answer}); err == nil {
-				s.adoptMembership(answer.Membership)
+				s.voters.adoptMembership(answer.Membership)
 			}
 			rule.finishRound()
 		})
@@ -122,11 +121,11 @@ func (rule *restartRule) listUnresponsivePeers() (unresponsiveIDs []uint64) {
 	if rule.queries == nil {
 		return rule.unresponsiveIDs
 	}
-	known, awaitedCount := s.hardState.Membership, s.replica.getListedCount()
+	known, awaitedCount := s.hardState.Membership, s.replica.peers.getListedCount()
 	if known.IsGrowing {
-		awaitedCount = max(known.VoterCount+1, s.replica.getTargetCount())
+		awaitedCount = max(known.VoterCount+1, s.replica.peers.getTargetCount())
 	} else if known.VoterCount != 0 {
-		awaitedCount = max(known.VoterCount, s.replica.getTargetCount())
+		awaitedCount = max(known.VoterCount, s.replica.peers.getTargetCount())
 	}
 	for id := uint64(1); id <= uint64(awaitedCount); id++ {
 		if query := rule.queries[id]; id != s.config.ID && (query == nil || query.report == nil) {
@@ -138,7 +137,7 @@ func (rule *restartRule) listUnresponsivePeers() (unresponsiveIDs []uint64) {
 
 // isRoundComplete reports whether each replica has reported, need not report, or has failed to and may be left out.
 func (rule *restartRule) isRoundComplete(unresponsiveIDs []uint64) bool {
-	maySkipUnresponsive := rule.overridden || rule.ageTicks > unresponsivePeerTicks && rule.session.isMembershipSettled() && 2*len(unresponsiveIDs) <= rule.session.getVoterCount()-3
+	maySkipUnresponsive := rule.overridden || rule.ageTicks > unresponsivePeerTicks && rule.session.voters.isAtTarget() && 2*len(unresponsiveIDs) <= rule.session.voters.getCount()-3
 	for id, query := range rule.queries {
 		// After a loss, any listed replica may have the only data, or the override.
 		if query.report == nil && query.err == nil && (rule.overridden || rule.suspectsLoss || slices.Contains(unresponsiveIDs, id)) {
@@ -155,14 +154,14 @@ func (rule *restartRule) finishRound() {
 	}
 	unresponsiveCount := len(rule.listUnresponsivePeers())
 	if !rule.isRoundComplete(rule.listUnresponsivePeers()) {
-		if rule.ageTicks > unresponsivePeerTicks && !rule.hasFloor && !s.isMembershipSettled() {
+		if rule.ageTicks > unresponsivePeerTicks && !rule.hasFloor && !s.voters.isAtTarget() {
 			s.replay.hasConsultedArchive(new(rule.summarizeRound())) // The archive may have a membership that needs no silent replica.
 		}
 		return
 	}
 	summary := rule.summarizeRound()
 	if summary.isLossNew && unresponsiveCount > 0 ||
-		!rule.hasFloor && !s.isMajority(summary.atFloorCount) && !s.replay.hasConsultedArchive(&summary) ||
+		!rule.hasFloor && !s.voters.isMajority(summary.atFloorCount) && !s.replay.hasConsultedArchive(&summary) ||
 		unresponsiveCount > 0 && !rule.overridden && !rule.fencePeers(&summary, unresponsiveCount) {
 		rule.repeatRound()
 		return
@@ -174,25 +173,25 @@ func (rule *restartRule) finishRound() {
 	rule.recordLoss(reason)
 	switch {
 	case reason == "":
-		rule.awaitsFirstJoin = !summary.hasEntries && !rule.overridden && summary.joinedCount < s.getVoterCount()
-		rule.setFloor(&summary.highest, !s.isMajority(summary.atFloorCount))
+		rule.awaitsFirstJoin = !summary.hasEntries && !rule.overridden && summary.joinedCount < s.voters.getCount()
+		rule.setFloor(&summary.highest, !s.voters.isMajority(summary.atFloorCount))
 		rule.floorOverride = max(rule.floorOverride, rule.findLatestOverride(&summary.highest))
 	case rule.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
-		s.replica.overrideRequested = s.replica.overrideDone != nil
-		if s.replay.result != nil {
-			s.replica.supersededHead = s.replay.result.head
-		}
+		s.replica.override.renew()
 		s.failWithOtherHistory()
-		s.replica.unusable.isLossAccepted = true
+		s.replica.recovery.acceptLoss(s.replay.result)
 	default:
 		rule.repeatRound()
 	}
 }
 
+// discardRound drops the reports collected so far. The next tick starts another round.
+func (rule *restartRule) discardRound() { rule.queries = nil }
+
 // repeatRound discards the reports of a round that gave no floor. A leader may give one before the next round does.
 func (rule *restartRule) repeatRound() {
-	for _, id := range rule.session.replica.peerIDs {
+	for _, id := range rule.session.replica.peers.ids {
 		if query := rule.queries[id]; query.report != nil && !rule.hasFloor {
 			rule.requestRejoinEntry(id, query)
 		}
@@ -204,7 +203,7 @@ func (rule *restartRule) repeatRound() {
 // terms the replica may have voted or acknowledged in: each has a quorum of pre-votes, and so is at most maxUnseenTerms
 // above a reported one. The replicas that answer a later round have left those terms, so no quorum remains in them.
 func (rule *restartRule) fencePeers(summary *roundSummary, unresponsiveCount int) (isFenced bool) {
-	if !summary.hasEntries || rule.session.isMajority(len(summary.lostIDs)+unresponsiveCount) && !rule.session.replay.isArchiveComplete(summary) ||
+	if !summary.hasEntries || rule.session.voters.isMajority(len(summary.lostIDs)+unresponsiveCount) && !rule.session.replay.isArchiveComplete(summary) ||
 		rule.hasFloor && summary.highest.Last.Compare(rule.floor) >= 0 {
 		return false
 	}
@@ -216,11 +215,17 @@ func (rule *restartRule) fencePeers(summary *roundSummary, unresponsiveCount int
 	return false
 }
 
+// raiseMinimumTerm makes the replica leave all terms below term, at the request of a peer's fencePeers.
+func (rule *restartRule) raiseMinimumTerm(term uint64) {
+	rule.minimumTerm = max(rule.minimumTerm, term)
+	rule.session.raiseTerm(term)
+}
+
 // requestRejoinEntry asks a peer that answers, in case it leads, to stand in for those that do not.
 func (rule *restartRule) requestRejoinEntry(id uint64, query *peerQuery) {
 	s := rule.session
 	query.inFlight = true
-	methodRejoin.Go(s.config.Peers[id], new(s.replica.makeAddress(id)), callTimeout, func(answer *report, err error) {
+	methodRejoin.Go(s.config.Peers[id], new(s.replica.peers.makeAddress(id)), callTimeout, func(answer *report, err error) {
 		s.post(func() {
 			query.inFlight = false
 			// Once the replica has joined, its own acknowledgment may have committed the entry.
@@ -232,7 +237,7 @@ func (rule *restartRule) requestRejoinEntry(id uint64, query *peerQuery) {
 				s.failWithOtherHistory()
 				return
 			}
-			s.adoptMembership(answer.Membership)
+			s.voters.adoptMembership(answer.Membership)
 			rule.setFloor(answer, false)
 		})
 	})
@@ -247,7 +252,7 @@ func (rule *restartRule) setFloor(highest *report, mayBeRestored bool) {
 		if s.node != nil && highest.Last.Compare(rule.floor) < 0 {
 			if highest.PendingOverride != 0 {
 				s.raiseTerm(highest.Term)
-				s.adoptOverride(highest.PendingOverride)
+				s.restart.adoptOverride(highest.PendingOverride)
 			} else { // With more old disks than the fault model allows, the floor was committed.
 				s.raiseTerm(s.makeHistoryTerm(max(s.hardState.Term, highest.Term)))
 			}
@@ -260,30 +265,30 @@ func (rule *restartRule) setFloor(highest *report, mayBeRestored bool) {
 	}
 	rule.hasFloor, rule.floor = true, highest.Last
 	highest.Term = max(highest.Term, s.hardState.Membership.Position.Term) // That of an override is no replica's term yet.
-	s.hardState.Incomplete = s.makeReport().isEmpty() && s.last.Compare(rule.floor) < 0
+	s.hardState.Incomplete = s.makeReport().isEmpty() && s.tail.last.Compare(rule.floor) < 0
 	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
 	if mayBeRestored || rule.overridden {
 		s.hardState.Term = s.makeHistoryTerm(s.hardState.Term)
 	}
 	if rule.overridden {
-		s.storeOverride()
+		s.restart.storeOverride()
 	}
-	s.config.Logger.Info("joining the group", "term", s.hardState.Term, "last", s.last, "floor", rule.floor)
-	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: s.startNode})
+	s.config.Logger.Info("joining the group", "term", s.hardState.Term, "last", s.tail.last, "floor", rule.floor)
+	s.writes.storeHardState(s.startNode)
 }
 
 // checkFloor must follow the request that writes the last entry, so that no crash leaves a short log without Incomplete.
 func (rule *restartRule) checkFloor() {
 	s := rule.session
-	if rule.awaitsFirstJoin && s.last.Term <= initialTerm {
+	if rule.awaitsFirstJoin && s.tail.last.Term <= initialTerm {
 		return
 	}
-	if !rule.atFloor && s.last.Compare(rule.floor) >= 0 {
+	if !rule.atFloor && s.tail.last.Compare(rule.floor) >= 0 {
 		rule.atFloor, rule.queries, rule.lossReason = true, nil, ""
 		if s.hardState.Incomplete {
 			s.hardState.Incomplete = false
-			s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+			s.writes.storeHardState(nil)
 		}
 	}
 }
@@ -305,15 +310,15 @@ func (rule *restartRule) admitBelowFloor(m *raftpb.Message) bool {
 // makeReport includes entries that are not yet durable here, because the restarted replica may
 // have acknowledged them.
 func (s *session) makeReport() *report {
-	if s.repairing && !s.replica.hasReplacedState {
+	if s.applier.isRepairing && !s.replica.recovery.hasReplacedState {
 		// A damaged replica counts as an empty one. It can supply its log to nobody, and its repair
 		// may need a leader.
 		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true, Membership: s.hardState.Membership}
 	}
 	own := &report{
-		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
-		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
-		LogOnly: s.isLogOnly || s.repairing, IsBelowMinimumPosition: !s.restart.atFloor, Membership: s.hardState.Membership,
+		Term: s.hardState.Term, Last: s.tail.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
+		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.tail.lineage,
+		LogOnly: s.isLogOnly || s.applier.isRepairing, IsBelowMinimumPosition: !s.restart.atFloor, Membership: s.hardState.Membership,
 	}
 	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.GetLast().Index)
 	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)
@@ -323,43 +328,16 @@ func (s *session) makeReport() *report {
 	return own
 }
 
-func (s *session) commitRejoinEntry(reply func(*report, error)) {
+func (rule *restartRule) commitRejoinEntry(reply func(*report, error)) {
+	s := rule.session
 	if s.leaderTerm == 0 || s.archiver.objection != "" {
 		reply(nil, s.makeNotLeaderError())
 		return
 	}
-	committed := &report{Term: s.leaderTerm, Last: wal.Position{Term: s.leaderTerm, Index: s.last.Index + 1}}
+	committed := &report{Term: s.leaderTerm, Last: wal.Position{Term: s.leaderTerm, Index: s.tail.last.Index + 1}}
 	s.proposals.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{reads: []func(error){func(err error) {
 		committed.KnownOverride, committed.Applied = s.hardState.Override, s.applied
 		committed.Membership = s.hardState.Membership
 		reply(committed, err)
 	}}})
-}
-
-// makeOverrideNumber returns a number above those of all earlier overrides. Terms supply that
-// order even to a replica whose disk is empty.
-func (s *session) makeOverrideNumber() uint64 {
-	return max(s.hardState.Term, s.hardState.Override, s.applied.Override) + 1
-}
-
-// adoptOverride records an override durably, before any later vote or acknowledgment is sent.
-// Every message carries the number, so a leader that depends on the overridden replica, directly
-// or not, learns it and commits an wal.EntryOverride before it serves.
-func (s *session) adoptOverride(number uint64) {
-	if number > s.hardState.Override {
-		s.hardState.Override = number
-		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
-	}
-}
-
-// proposeOverride also starts a generation, because the archive may have the entries that the operator has given up.
-func (a *archiver) proposeOverride() {
-	s := a.session
-	if s.proposals.proposedOverride >= s.hardState.Override || !a.proposeGeneration(false) {
-		return
-	}
-	a.phase, a.requiredIndex, a.waitTicks, a.objection = phaseLocating, s.last.Index, 0, ""
-	if s.proposals.proposeEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), s.hardState.Override), &pendingEntry{}) {
-		s.proposals.proposedOverride = s.hardState.Override
-	}
 }

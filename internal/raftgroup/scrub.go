@@ -19,12 +19,20 @@ const (
 	scrubBytesPerSecond = 2 << 20
 )
 
-// scrubTable checks the newest table with a number below previous. Older tables come next, because
+// scrubber looks for corrupt tables and deleted files in the background, and fails the session if it finds one.
+type scrubber struct {
+	session *session
+
+	lastTable pebble.TableNum // the one that was checked last, or 0
+}
+
+// scrubTable checks the newest table with a number below lastTable. Older tables come next, because
 // new ones can appear faster than they are checked. After the oldest it starts again; the first call
-// passes 0 and picks a table at random, so that frequent restarts skip none.
-func (s *session) scrubTable(previous pebble.TableNum) {
-	state, random := s.state, s.config.Random.Int()
-	s.scrubFileNames()
+// picks a table at random, so that frequent restarts skip none.
+func (c *scrubber) scrubTable() {
+	s := c.session
+	state, previous, random := s.state, c.lastTable, s.config.Random.Int()
+	c.scrubFileNames()
 	var table pebble.SSTableInfo
 	s.runWork(func() error {
 		err := state.Guard.Run(func() error {
@@ -48,6 +56,7 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 		}
 		return nil
 	}, func() {
-		s.after(max(minScrubInterval, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
+		c.lastTable = table.FileNum
+		s.after(max(minScrubInterval, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), c.scrubTable)
 	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/statedb"
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
@@ -26,8 +25,8 @@ const (
 // session is the life of a replica from opening its disk to the next failure. Its fields belong
 // to the loop unless their comment says otherwise.
 //
-// It connects the Raft node with the files and the peers. Each protocol on top of Raft is a type with its own state and a
-// pointer to the session: restartRule, replayer, archiver, releaser, proposalQueue, spareFollowers and voterChanger.
+// It owns the files and the Raft node, and runs each event. Each of its parts has its own state and a pointer to the session,
+// through which it reads the other parts and calls their methods.
 type session struct {
 	replica *Replica
 	config  *Config
@@ -36,12 +35,10 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	startTime        time.Duration
-	opened           bool // disk, state and log are set
-	isLogOnly        bool // the state database is damaged, so opened stays false
-	repairing        bool // Load has found the external state behind the state database
-	failedFetchCount int  // of that repair
-	detached         bool // no callback of the session runs any more
+	startTime time.Duration
+	opened    bool // disk, state and log are set
+	isLogOnly bool // the state database is damaged, so opened stays false
+	detached  bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that closeFiles can wait for it.
 	guard storage.Guard
 	fence *statedb.Fence
@@ -49,52 +46,65 @@ type session struct {
 	state *stateStore
 	log   *wal.Log
 
-	node      *raft.RawNode // nil until the restart rule lets the replica join
-	hardState wal.HardState // may be ahead of the disk; nothing that depends on it is sent until it is not
-	// last is the end of the log, including entries that are not yet durable.
-	last    wal.Position
-	lineage lineage // of the log up to last
-	applied appliedRecord
-
-	restart       restartRule
-	objection     string // the last result of checkServing
-	election      electionState
-	handover      leadership.Policy
-	change        voterChanger
-	measurements  measurements
-	writes        writeQueue
-	proposals     proposalQueue
-	release       releaser
-	spares        spareFollowers
-	archiver      *archiver // nil unless leaderTerm is set
-	archiveHealth archiveHealth
-	replay        replayer
-	peers         map[uint64]*peerLink
-	download      *download
-	exports       map[uint64]*export // by the ID of the receiving replica
-	compacting    bool
-	bufferFlush   bufferFlush
-	flushedIndex  uint64 // a lower bound of the durable applied index
-
+	node       *raft.RawNode // nil until the restart rule lets the replica join
+	hardState  wal.HardState // may be ahead of the disk; nothing that depends on it is sent until it is not
+	applied    appliedRecord
 	leaderID   uint64
 	leaderTerm uint64 // the current term while Raft considers this replica the leader, else 0
 	serving    bool   // the argument of the last SetLeader call
+	objection  string // the last result of checkServing
+
+	// The path of an entry.
+	proposals proposalQueue
+	tail      logTail
+	writes    writeQueue
+	transport transport
+	spares    spareFollowers
+	release   releaser
+	applier   applier
+
+	// The choice of the voters and of the leader.
+	restart      restartRule
+	voters       voterSet
+	change       voterChanger
+	election     election
+	transfer     transferController
+	measurements measurements
+
+	// The archive.
+	archiver      *archiver // nil unless leaderTerm is set
+	archiveHealth archiveHealth
+	replay        replayer
+
+	// Snapshots and maintenance.
+	downloads downloader
+	exports   exporter
+	compactor compactor
+	scrubber  scrubber
 }
 
 func (r *Replica) newSession() *session {
-	s := &session{
-		replica: r, config: &r.config, startTime: r.config.Loop.Monotonic(),
-		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
-	}
-	s.restart.session = s
-	s.replay.session = s
+	s := &session{replica: r, config: &r.config, startTime: r.config.Loop.Monotonic()}
 	s.proposals.session = s
-	s.release.session = s
+	s.tail.session = s
+	s.writes.session = s
 	s.spares.session = s
+	s.release.session = s
+	s.applier.session = s
+	s.restart.session = s
+	s.voters.session = s
 	s.change.session = s
+	s.election.session = s
+	s.transfer.session = s
 	s.measurements.session = s
+	s.replay.session = s
+	s.downloads.session = s
+	s.compactor.session = s
+	s.scrubber.session = s
+	s.transport = transport{session: s, links: make(map[uint64]*peerLink)}
+	s.exports = exporter{session: s, byReceiver: make(map[uint64]*export)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.applyMembership()
+	s.voters.applyMembership()
 	s.fence = statedb.NewFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
 	s.disk = &disk{config: s.config, fence: s.fence}
 	r.session = s
@@ -117,55 +127,31 @@ func (r *Replica) openSession() {
 			damage = cmp.Or(damage, errors.New("an earlier start has cut the log"))
 			r.discardedCorruption.Store(&damage)
 		}
-		s.hardState, s.last = contents.hardState, contents.log.GetLast()
+		s.hardState = contents.hardState
+		s.tail.load()
 		// A log that is known to lack applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
-		s.hardState.Incomplete = s.hardState.Incomplete || s.last.Index < r.appliedBeforeDeletion
-		r.appliedBeforeDeletion = 0
-		s.loadLineage()
+		appliedBeforeDeletion := r.recovery.takeAppliedBeforeDeletion()
+		s.hardState.Incomplete = s.hardState.Incomplete || s.tail.last.Index < appliedBeforeDeletion
 		s.opened = true
-		s.applyMembership()
-		s.adoptMembership(s.applied.Membership)
-		s.discardEntries(s.startStateMachine)
+		s.voters.applyMembership()
+		s.voters.adoptMembership(s.applied.Membership)
+		r.discarder.discardEntries(s, s.applier.startStateMachine)
 	})
 }
 
-// startStateMachine loads the state machine, after it has repaired its external state if need be.
-func (s *session) startStateMachine() {
-	err := s.state.loadMachine(s.config.StateMachine)
-	external, ok := s.config.StateMachine.(ExternalState)
-	if s.repairing = ok && errors.Is(err, ErrExternalBehind); !s.repairing {
-		if s.replica.hasReplacedState = false; s.checkLoad(err) {
-			s.after(minScrubInterval, func() { s.scrubTable(0) })
-			s.tick()
-		}
-		return
-	}
-	s.config.Logger.Warn("repairing external state", "error", err)
-	s.replica.finishOverride(makeOverrideError(err.Error()))
-	external.FetchExternal(raft.None, s.state.Pebble, func(err error) {
-		if storage.IsCorruption(err) || storage.IsTransient(err) {
-			s.fail(err)
-		} else if err != nil {
-			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
-			if s.failedFetchCount++; s.failedFetchCount%unhealthyCountPerRepair == 0 && !s.replica.hasReplacedState {
-				s.replica.replaceDiskFromArchive(func() bool { return !s.detached && s.repairing })
-			}
-		}
-		s.after(minReopenDelay, s.startStateMachine)
+// releaseSession closes the files of the detached session s in the background, and then calls next.
+func (r *Replica) releaseSession(s *session, next func()) {
+	r.session, r.releasing = nil, s
+	r.config.Loop.Go(s.closeFiles, func() {
+		r.releasing = nil
+		next()
 	})
-}
-
-func (s *session) checkLoad(err error) (ok bool) {
-	if err != nil {
-		s.fail(fmt.Errorf("loading the state at index %d: %w", s.applied.Position.Index, err))
-	}
-	return !s.detached
 }
 
 func (s *session) tick() {
 	s.after(tickInterval, s.tick)
 	if s.replay.run != nil {
-		s.compactLog()
+		s.compactor.compactLog()
 		return
 	}
 	if s.leaderTerm == 0 {
@@ -173,12 +159,12 @@ func (s *session) tick() {
 	}
 	s.restart.tick()
 	if s.node != nil && !s.detached {
-		s.retireOverride()
+		s.restart.retireOverride()
 		s.retireCut()
 		s.measurements.tick()
-		s.tickElection()
-		s.expireExports()
-		s.compactLog()
+		s.election.tick()
+		s.exports.closeIdle()
+		s.compactor.compactLog()
 	}
 }
 
@@ -196,7 +182,7 @@ func (s *session) run(event func()) {
 	s.processReady()
 	if !s.detached {
 		status := s.computeStatus()
-		s.flushOutbox(status.Ready)
+		s.transport.flushOutbox(status.Ready)
 		s.replica.setStatus(status)
 	}
 }
@@ -249,17 +235,19 @@ func (s *session) runUnguardedWork(work, done func()) {
 
 func (s *session) computeStatus() Status {
 	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
-	status.Archive = s.getArchiveStatus()
+	if s.archiver != nil {
+		status.Archive = s.archiver.getStatus()
+	}
 	if s.opened {
 		status.Voters = s.change.getVoterStatus()
 	}
 	status.HasAppliedMinimumPosition = s.restart.atFloor && s.applied.Position.Compare(s.restart.floor) >= 0
 	switch {
 	case s.isLogOnly:
-		status.Reason = "halted: " + s.replica.haltCause.Error()
+		status.Reason = "halted: " + s.replica.recovery.haltCause.Error()
 	case !s.opened:
 		status.Reason = reasonOpening
-	case s.repairing:
+	case s.applier.isRepairing:
 		status.Reason = "copying missing data from other replicas"
 	case s.replay.run != nil:
 		status.Reason = fmt.Sprintf("replaying the archive, at index %d of %d", s.applied.Position.Index, s.replay.run.head.Last.Index)
@@ -271,10 +259,10 @@ func (s *session) computeStatus() Status {
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.restart.listUnresponsivePeers())
 	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
 		status.Reason = "waiting for all replicas to join the new group"
-	case s.download != nil && (!s.download.complete || s.leaderID != raft.None):
-		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.download.sourceID)
+	case s.downloads.current != nil && (!s.downloads.current.complete || s.leaderID != raft.None):
+		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.downloads.current.sourceID)
 	case !s.restart.atFloor:
-		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.last, s.restart.floor)
+		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.tail.last, s.restart.floor)
 	case s.leaderID == raft.None:
 		status.Reason = "no leader"
 	case s.objection != "":
@@ -285,6 +273,13 @@ func (s *session) computeStatus() Status {
 		status.Ready = true
 	}
 	return status
+}
+
+// fail ends the session, unless it has ended already.
+func (s *session) fail(cause error) {
+	if !s.detached {
+		s.replica.recovery.handleFailure(s, cause)
+	}
 }
 
 // detach stops the session's callbacks and fails what waits for it.
@@ -300,9 +295,7 @@ func (s *session) detach() {
 // closeFiles closes the files of a detached session. It may block, and may be called repeatedly.
 func (s *session) closeFiles() {
 	s.guard.Close(func() {
-		for _, e := range s.exports {
-			e.close()
-		}
+		s.exports.closeAll()
 		if err := s.disk.close(); err != nil {
 			s.config.Logger.Warn("closing storage", "error", err)
 		}

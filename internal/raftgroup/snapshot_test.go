@@ -149,7 +149,7 @@ func TestLostSnapshotAcknowledgmentIsRepeated(t *testing.T) {
 	g.Run(time.Second)
 	g.Heal()
 	g.waitUntil(5*time.Second, "the download is complete", func() bool {
-		d := followers[0].replica.session.download
+		d := followers[0].replica.session.downloads.current
 		return d != nil && d.complete
 	})
 	g.Block(followers[0].Name, leader.Name)
@@ -169,7 +169,7 @@ func TestSnapshotIsNotMixedAcrossARestartOfItsSource(t *testing.T) {
 	g.commit(5) // A restart takes the source's state back before these.
 	g.Heal()
 	g.waitUntil(5*time.Second, "the first chunk is written", func() bool {
-		d := receiver.replica.session.download
+		d := receiver.replica.session.downloads.current
 		return d != nil && d.writing
 	})
 	receiver.Pause()
@@ -177,7 +177,7 @@ func TestSnapshotIsNotMixedAcrossARestartOfItsSource(t *testing.T) {
 	g.Isolate(followers[1].Name) // The source cannot rejoin, so its state stays old.
 	source.restartWithDisk(source.Disk)
 	g.Run(10 * time.Millisecond)
-	duplicate := &chunkRequest{Address: receiver.replica.makeAddress(source.replica.config.ID), DownloadID: receiver.replica.session.download.id}
+	duplicate := &chunkRequest{Address: receiver.replica.peers.makeAddress(source.replica.config.ID), DownloadID: receiver.replica.session.downloads.current.id}
 	methodReadChunk.Notify(receiver.Process().Dial(source.Name), duplicate)
 	g.Run(10 * time.Millisecond)
 	receiver.Resume()

@@ -44,9 +44,9 @@ type rankedFollower struct {
 // countTick runs on a leader.
 func (f *spareFollowers) countTick() {
 	s := f.session
-	f.isBusy = s.config.DeferSpareFollowers && s.last.Index >= f.tickIndex+minDeferredEntries
-	f.tickIndex, f.isDue = s.last.Index, true
-	voterIDs := s.listVotingPeers()
+	f.isBusy = s.config.DeferSpareFollowers && s.tail.last.Index >= f.tickIndex+minDeferredEntries
+	f.tickIndex, f.isDue = s.tail.last.Index, true
+	voterIDs := s.voters.listVotingPeers()
 	if len(voterIDs) != len(f.ranking) || slices.ContainsFunc(f.ranking, func(r rankedFollower) bool { return !slices.Contains(voterIDs, r.id) }) {
 		f.ranking = f.ranking[:0]
 		for _, id := range voterIDs {
@@ -58,19 +58,19 @@ func (f *spareFollowers) countTick() {
 // updateDeferrals sets peerLink.isDeferred.
 func (f *spareFollowers) updateDeferrals() {
 	s := f.session
-	for _, id := range s.replica.peerIDs {
-		s.peers[id].isDeferred = false
+	for _, id := range s.replica.peers.ids {
+		s.transport.links[id].isDeferred = false
 	}
 	if f.isDue || !f.isBusy || s.leaderTerm == 0 || !s.applied.Archive.IsActive {
 		f.isDue = false
 		return
 	}
-	if status := s.node.BasicStatus(); status.LeadTransferee != raft.None || s.last.Index > status.GetCommit()+1 || len(s.proposals.unconfirmedReads) > 1 {
+	if status := s.node.BasicStatus(); status.LeadTransferee != raft.None || s.tail.last.Index > status.GetCommit()+1 || len(s.proposals.unconfirmedReads) > 1 {
 		return
 	}
 	f.updateRanking()
 	for _, spare := range f.ranking[(len(f.ranking)+1)/2:] {
-		peer := s.peers[spare.id]
+		peer := s.transport.links[spare.id]
 		peer.isDeferred = spare.isReplicating && peer.appendBytes < maxDeferredBytes &&
 			!slices.ContainsFunc(peer.otherMessages, func(m message) bool { return m.Type != int32(raftpb.MsgHeartbeat) })
 	}

@@ -36,8 +36,8 @@ func (g *testGroup) runLoad(entryCount int) (maxLatency time.Duration, growthCou
 		})
 		g.Run(loadInterval)
 		for _, follower := range followers {
-			if follower.Process() != nil && follower.replica.session.last.Index != lastIndexes[follower] {
-				lastIndexes[follower] = follower.replica.session.last.Index
+			if follower.Process() != nil && follower.replica.session.tail.last.Index != lastIndexes[follower] {
+				lastIndexes[follower] = follower.replica.session.tail.last.Index
 				growthCount++
 			}
 		}

@@ -13,7 +13,8 @@ import (
 // group cannot commit without it, replaces only the database, with that of any peer from which the log continues.
 
 // openLogOnly starts a session that has no state database, and answers no request but for the report of its log.
-func (r *Replica) openLogOnly() {
+func (rec *recovery) openLogOnly() {
+	r := rec.replica
 	if r.stopped {
 		return
 	}
@@ -28,36 +29,37 @@ func (r *Replica) openLogOnly() {
 		return err
 	}, func() {
 		// The flushed state covered the base of the log, so that is committed.
-		s.log, s.last, s.applied.Position = log, log.GetLast(), log.Base
+		s.log, s.applied.Position = log, log.Base
+		s.tail = logTail{session: s, last: log.GetLast()}
 		s.hardState = s.disk.writer.HardState
-		s.hardState.Term = max(s.hardState.Term, s.last.Term)
-		s.applyMembership()
-		r.haltedReport = s.makeReport()
-		r.awaitHealthyGroup(r.unusable)
+		s.hardState.Term = max(s.hardState.Term, s.tail.last.Term)
+		s.voters.applyMembership()
+		rec.haltedReport = s.makeReport()
+		rec.awaitHealthyGroup(rec.unusable)
 	})
 }
 
 // findStateSource copies the state of the first peer that has a usable one.
-func (s *session) findStateSource() {
-	r := s.replica
-	r.callPeers(methodReport, func(reports map[uint64]*report) {
-		if s.detached || s.download != nil {
+func (rec *recovery) findStateSource(s *session) {
+	r := rec.replica
+	r.peers.callAll(methodReport, func(reports map[uint64]*report) {
+		if s.detached || s.downloads.current != nil {
 			return
 		}
-		index := slices.IndexFunc(r.peerIDs, func(id uint64) bool {
+		index := slices.IndexFunc(r.peers.ids, func(id uint64) bool {
 			source := reports[id]
 			return source != nil && !source.LogOnly && s.canContinueFrom(&source.Applied) &&
 				(!source.isEmpty() || source.Applied.Position.Term > initialTerm)
 		})
 		if index >= 0 {
-			r.haltedReport = s.makeReport()
-			s.startDownload(r.peerIDs[index])
+			rec.haltedReport = s.makeReport()
+			s.downloads.start(r.peers.ids[index])
 			return
 		}
-		if len(reports) == len(r.peerIDs) {
-			r.haltedReport = &r.unusable.lossReport // The log is of no use to anybody.
+		if len(reports) == len(r.peers.ids) {
+			rec.haltedReport = &rec.unusable.lossReport // The log is of no use to anybody.
 		}
-		r.retryUnreadableDisk()
+		rec.retryUnreadableDisk()
 	})
 }
 
@@ -65,18 +67,18 @@ func (s *session) findStateSource() {
 func (s *session) canContinueFrom(applied *appliedRecord) bool {
 	p := applied.Position
 	term, err := s.log.Term(p.Index)
-	isContinued := err == nil && term == p.Term || p.Compare(s.last) > 0
+	isContinued := err == nil && term == p.Term || p.Compare(s.tail.last) > 0
 	return isContinued && !(&report{Applied: *applied}).supersedes(s.makeReport())
 }
 
 // replaceCorruptState reopens the disk with the state of a complete download. The damaged one is set aside, because
 // it may be ahead of a log that was cut. A crash before the marker has moved repeats the repair.
-func (s *session) replaceCorruptState(d *download) {
+func (rec *recovery) replaceCorruptState(s *session, d *download) {
 	if !s.canContinueFrom(&d.applied) {
-		s.failDownload(errors.New("the source has lost the state that it reported"))
+		s.downloads.fail(errors.New("the source has lost the state that it reported"))
 		return
 	}
-	s.replica.unusable = nil
+	rec.unusable = nil
 	suffix := durablefile.MakeSupersededSuffix(s.config.Loop.Now())
 	s.runWork(func() error {
 		if err := durablefile.RenameWithSuffix(s.config.FS, s.disk.corruptStatePath, suffix); err != nil {
@@ -85,7 +87,7 @@ func (s *session) replaceCorruptState(d *download) {
 		return s.disk.selectState(d.state)
 	}, func() {
 		s.config.Logger.Warn("replaced the damaged state database", "position", d.applied.Position, "kept", s.disk.corruptStatePath+suffix)
-		s.replica.hasReplacedState = true
-		s.replica.endRecovery(s.replica.openSession)
+		rec.hasReplacedState = true
+		rec.end(rec.replica.openSession)
 	})
 }

@@ -123,8 +123,8 @@ func TestUnreadableFileIsReplaced(t *testing.T) {
 			}
 			restartWithUnreadableFiles(member, func(name string) bool { return !isReplaced && strings.Contains(name, substring) })
 			g.checkConvergence()
-			if !errors.Is(member.replica.haltCause, syscall.EIO) {
-				t.Errorf("the replica halted with %v, expected EIO", member.replica.haltCause)
+			if !errors.Is(member.replica.recovery.haltCause, syscall.EIO) {
+				t.Errorf("the replica halted with %v, expected EIO", member.replica.recovery.haltCause)
 			}
 		})
 	}

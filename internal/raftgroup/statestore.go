@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/raftgroup/statedb"
+	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -44,6 +45,14 @@ func (s *stateStore) updateState(applied *appliedRecord, write func(*pebble.Batc
 		err := write(batch)
 		return rpc.Encode(applied), err
 	})
+}
+
+// flushUnlessClosed is Flush for a background job, during which a snapshot may replace the database.
+func (s *stateStore) flushUnlessClosed() error {
+	if err := s.Flush(); !errors.Is(err, storage.ErrNotOpen) {
+		return err
+	}
+	return nil
 }
 
 // takeSnapshot returns a snapshot with at least the entries that were applied before the call, and its applied record.

@@ -1,9 +1,7 @@
 package raftgroup
 
 import (
-	"errors"
-	"fmt"
-	"slices"
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -11,10 +9,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"heliotrope.example/mtca/internal/raftgroup/leadership"
-	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/rpc"
 )
+
+// transport exchanges Raft messages with the other replicas. It sends what one event has queued in at most two envelopes per peer.
+type transport struct {
+	session *session
+
+	links map[uint64]*peerLink // by replica ID
+}
 
 // peerLink is what a session keeps about another replica.
 type peerLink struct {
@@ -34,87 +38,30 @@ type peerLink struct {
 	isDeferred       bool   // see spareFollowers
 }
 
-func (r *Replica) registerHandlers() {
-	methodStep.Handle(r.config.Mux, func(request *envelope, _ func(*rpc.Empty, error)) {
-		r.dispatch(request.Address, func(s *session) { s.receive(request) }, func(error) {})
-	})
-	methodProbe.Handle(r.config.Mux, r.handleProbe)
-	methodReport.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
-		r.handleFence(&fenceRequest{Address: *request}, reply)
-	})
-	methodFence.Handle(r.config.Mux, r.handleFence)
-	methodDiscard.Handle(r.config.Mux, r.handleDiscard)
-	methodRejoin.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
-		r.dispatch(*request, func(s *session) { s.commitRejoinEntry(reply) }, func(err error) { reply(nil, err) })
-	})
-	methodReadChunk.Handle(r.config.Mux, func(request *chunkRequest, reply func(*chunk, error)) {
-		r.dispatch(request.Address, func(s *session) { s.serveChunk(request, reply) }, func(err error) { reply(nil, err) })
-	})
-}
-
-func (r *Replica) handleFence(request *fenceRequest, reply func(*report, error)) {
-	r.dispatch(request.Address, func(s *session) {
-		s.restart.minimumTerm = max(s.restart.minimumTerm, request.Term)
-		s.raiseTerm(request.Term)
-		reply(s.makeReport(), nil)
-	}, func(err error) {
-		if r.haltedReport != nil && errors.Is(err, storage.ErrNotOpen) {
-			reply(r.haltedReport, nil) // Its next session joins above every term by itself.
-			return
+// addLinks creates the missing links to the replicas from 1 to replicaCount. No link is ever removed.
+func (t *transport) addLinks(replicaCount uint64) {
+	for id := uint64(1); id <= replicaCount; id++ {
+		if id != t.session.config.ID {
+			t.links[id] = cmp.Or(t.links[id], &peerLink{})
 		}
-		reply(nil, err)
-	})
-}
-
-// dispatch calls either handle or refuse, on the loop.
-func (r *Replica) dispatch(source address, handle func(*session), refuse func(error)) {
-	r.config.Loop.Post(func() {
-		if err := r.checkAddress(source); err != nil {
-			refuse(err)
-		} else if s := r.session; s == nil || !s.opened {
-			refuse(storage.ErrNotOpen)
-		} else {
-			if source.Membership != nil && *source.Membership != s.hardState.Membership {
-				s.run(func() { s.adoptMembership(*source.Membership) })
-			}
-			if s.detached {
-				refuse(storage.ErrNotOpen)
-			}
-			s.run(func() { handle(s) })
-		}
-	})
-}
-
-func (r *Replica) makeAddress(to uint64) address {
-	header := address{Group: r.config.Group, From: r.config.ID, To: to}
-	if r.session != nil {
-		header.Membership = new(r.session.hardState.Membership)
 	}
-	return header
 }
 
-func (r *Replica) checkAddress(a address) error {
-	if a.Group != r.config.Group || a.To != r.config.ID || !slices.Contains(r.peerIDs, a.From) {
-		return fmt.Errorf("%w: a request from replica %d to replica %d of group %q reached replica %d of group %q",
-			rpc.ErrRejected, a.From, a.To, a.Group, r.config.ID, r.config.Group)
-	}
-	return nil
-}
-
-func (s *session) receive(received *envelope) {
+func (t *transport) receive(received *envelope) {
+	s := t.session
 	if s.node == nil {
 		return // Restart rule, step 1.
 	}
-	peer := s.peers[received.Address.From]
+	peer := t.links[received.Address.From]
 	peer.unresponsiveTicks = 0
 	peer.lastHeardTime, peer.applied = s.config.Loop.Monotonic(), received.Applied
 	if status := received.Status; status != nil {
 		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Eligibility, status.TargetCount
 		if received.Address.From == s.leaderID {
-			s.handover.BackoffCount, s.handover.LatencyBackoffCount = status.BackoffCount, status.LatencyBackoffCount
+			s.transfer.adoptBackoff(status)
 		}
 	}
-	s.adoptOverride(received.Override)
+	s.restart.adoptOverride(received.Override)
 	for i := range received.Messages {
 		if received.Messages[i].Type == messageRelease {
 			s.release.receiveReleaseNotice(&received.Messages[i])
@@ -125,8 +72,8 @@ func (s *session) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitFromSender(m) && s.admitLineage(m, received) && s.admitAppend(m) && s.restart.admitBelowFloor(m) && s.admitDuringDownload(m) {
-			s.stepPeerMessage(m)
+		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitBelowFloor(m) && s.downloads.admitMessage(m) {
+			s.election.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
 		if s.detached || s.node == nil {
@@ -135,17 +82,9 @@ func (s *session) receive(received *envelope) {
 	}
 }
 
-func (s *session) step(m *raftpb.Message) { s.logIgnored(s.node.Step(m)) }
-
-// logIgnored takes the result of a RawNode method, which fails only for input that Raft ignores.
-func (s *session) logIgnored(err error) {
-	if err != nil {
-		s.config.Logger.Warn("Raft ignored a message", "error", err)
-	}
-}
-
 // send queues a message until flushOutbox.
-func (s *session) send(m *raftpb.Message) {
+func (t *transport) send(m *raftpb.Message) {
+	s := t.session
 	if s.config.Peers[m.GetTo()] == nil {
 		return // A voter that the configuration lacks.
 	}
@@ -155,7 +94,7 @@ func (s *session) send(m *raftpb.Message) {
 		s.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		m.LogTerm, m.Index = m.GetSnapshot().GetMetadata().Term, m.GetSnapshot().GetMetadata().Index
 	}
-	peer := s.peers[m.GetTo()]
+	peer := t.links[m.GetTo()]
 	if m.GetType() != raftpb.MsgApp {
 		peer.otherMessages = append(peer.otherMessages, encodeMessage(m))
 		return
@@ -165,7 +104,7 @@ func (s *session) send(m *raftpb.Message) {
 	// Raft repeats a probe after every heartbeat, outside its flow control. With entries, that would
 	// flood a follower that is slow to answer.
 	hasEntries := len(m.GetEntries()) > 0
-	if hasEntries && s.isProbing(m.GetTo()) {
+	if hasEntries && t.isProbing(m.GetTo()) {
 		m.Entries = nil
 	}
 	for _, entry := range m.GetEntries() {
@@ -177,48 +116,56 @@ func (s *session) send(m *raftpb.Message) {
 	}
 }
 
+// isPeerActive reports whether id is a peer that has answered one of the last few heartbeats.
+func (t *transport) isPeerActive(id uint64) bool {
+	s := t.session
+	return id != s.config.ID && s.config.Loop.Monotonic()-t.links[id].lastHeardTime < 4*tickInterval
+}
+
 // isProbing reports whether Raft does not know where the log of the follower peerID ends.
-func (s *session) isProbing(peerID uint64) (probing bool) {
-	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+func (t *transport) isProbing(peerID uint64) (probing bool) {
+	t.session.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		probing = probing || id == peerID && progress.State == tracker.StateProbe
 	})
 	return probing
 }
 
-func (s *session) flushOutbox(isReady bool) {
+func (t *transport) flushOutbox(isReady bool) {
+	s := t.session
 	s.spares.updateDeferrals()
 	if s.leaderTerm != 0 {
 		s.release.queueReleaseNotices()
 	}
-	for _, id := range s.replica.peerIDs {
-		peer := s.peers[id]
+	for _, id := range s.replica.peers.ids {
+		peer := t.links[id]
 		if len(peer.appends)+len(peer.otherMessages) == 0 || peer.isDeferred {
 			continue
 		}
 		status := &peerStatus{
-			Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0, Eligibility: s.getEligibility(), IsReady: isReady,
-			BackoffCount: s.handover.BackoffCount, LatencyBackoffCount: s.handover.LatencyBackoffCount, TargetCount: s.replica.getTargetCount(),
+			Preferred: s.config.Preferred && isReady && s.replica.ineligibility.causes == 0, Eligibility: s.transfer.getEligibility(), IsReady: isReady,
+			BackoffCount: s.transfer.policy.BackoffCount, LatencyBackoffCount: s.transfer.policy.LatencyBackoffCount, TargetCount: s.replica.peers.getTargetCount(),
 		}
 		changedStatus := status
 		if *status == peer.sentStatus {
 			changedStatus = nil
 		}
 		peer.sentStatus, peer.appendBytes = *status, 0
-		s.sendMessages(id, &peer.appends, s.config.AppendPeers[id], changedStatus)
-		s.sendMessages(id, &peer.otherMessages, s.config.Peers[id], status)
+		t.sendMessages(id, &peer.appends, s.config.AppendPeers[id], changedStatus)
+		t.sendMessages(id, &peer.otherMessages, s.config.Peers[id], status)
 	}
 }
 
 // sendMessages empties the queue messages.
-func (s *session) sendMessages(peerID uint64, messages *[]message, caller rpc.Caller, status *peerStatus) {
+func (t *transport) sendMessages(peerID uint64, messages *[]message, caller rpc.Caller, status *peerStatus) {
+	s := t.session
 	if len(*messages) == 0 {
 		return
 	}
 	sent := &envelope{
-		Address: s.replica.makeAddress(peerID), Override: s.hardState.Override, Messages: *messages, Lineage: s.lineage,
+		Address: s.replica.peers.makeAddress(peerID), Override: s.hardState.Override, Messages: *messages, Lineage: s.tail.lineage,
 		Applied: s.applied.Position.Index, Status: status,
 	}
-	if index := s.hardState.Membership.Position.Index; index != 0 && index <= s.peers[peerID].applied {
+	if index := s.hardState.Membership.Position.Index; index != 0 && index <= t.links[peerID].applied {
 		sent.Address.Membership = nil
 	}
 	methodStep.Notify(caller, sent)

@@ -40,10 +40,10 @@ func listArchiveMutations() []mutation {
 			raftTests, "TestSnapshotFromTheArchiveDiscards", "timeout of|but acknowledged",
 		},
 		{
-			"voters of the cluster file", "raftgroup/membership.go", "cmp.Or(s.hardState.Membership.VoterCount, s.replica.getTargetCount())",
-			"s.replica.getTargetCount()", raftTests, "TestChangeWaitsUntilAllNewVoters", "expected 3",
+			"voters of the cluster file", "raftgroup/membership.go", "cmp.Or(s.hardState.Membership.VoterCount, s.replica.peers.getTargetCount())",
+			"cmp.Or(0, s.replica.peers.getTargetCount())", raftTests, "TestChangeWaitsUntilAllNewVoters", "expected 3",
 		},
-		{"removed replica gets a vote", "raftgroup/membership.go", "|| s.isVoter(m.GetFrom())", "|| true", raftTests, "TestRemovedReplicaGetsNoVote", "has voted"},
-		{"campaign before the log is durable", "raftgroup/election.go", "case s.last == s.log.GetLast():", "case true:", raftTests, "TestLeaderWithASlowDiskLinks", "chained checksum"},
+		{"removed replica gets a vote", "raftgroup/membership.go", "|| v.isVoter(m.GetFrom())", "|| true", raftTests, "TestRemovedReplicaGetsNoVote", "has voted"},
+		{"campaign before the log is durable", "raftgroup/election.go", "case s.tail.last == s.log.GetLast():", "case true:", raftTests, "TestLeaderWithASlowDiskLinks", "chained checksum"},
 	}
 }

@@ -6,7 +6,7 @@ func listRecoveryMutations() []mutation {
 		{"histories without an identity", "raftgroup/history.go", "if term < previous.Term+historyTermGap {", "if len(starts) > 0 || term < previous.Term+historyTermGap {", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
 		{"disk of another history accepted", "raftgroup/history.go", "return p.Term < start.Term &&", "return false && p.Term < start.Term &&", ".", "TestSequencerDiskFromBeforeOverride", "data kept = false"},
 		{
-			"lost majority ignored", "raftgroup/dataloss.go", "summary.hasEntries && s.isMajority(len(summary.lostIDs))", "false",
+			"lost majority ignored", "raftgroup/dataloss.go", "summary.hasEntries && s.voters.isMajority(len(summary.lostIDs))", "false",
 			".", "TestMajorityOfErased", "leads without an override",
 		},
 		{
@@ -23,7 +23,7 @@ func listRecoveryMutations() []mutation {
 		{"unconfirmed shard serves accounts", "shard/history.go", "check.hasFailed && h.isConfirmed()", "check.hasFailed", ".", "TestShardWithoutItsArchive", "served an account"},
 		{"accounts of format version 2 not fetched", "shard/history_accounts.go", "if !stored.IsAfter(own) ||", "if true ||", "../../shard", "TestBackupOfFormatVersion2", "expected a deactivated one"},
 		{
-			"deleted log taken for an old one", "raftgroup/session.go", "s.last.Index < r.appliedBeforeDeletion", "false",
+			"deleted log taken for an old one", "raftgroup/session.go", "s.tail.last.Index < appliedBeforeDeletion", "false && appliedBeforeDeletion > 0",
 			"../../raftgroup", "TestFilesDeletedOnAllReplicasWithout", "ready without an acknowledged command",
 		},
 		{"order from before an override finalized", "shard/state/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},

@@ -3,42 +3,10 @@ package raftgroup
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
-
-// processReady does what Raft asks for, with asynchronous storage writes: the loop never waits
-// for the log, and a leader sends entries while it writes them.
-func (s *session) processReady() {
-	for s.node != nil && !s.detached {
-		if s.archiver != nil {
-			s.change.recordFirstMembership()
-			s.archiver.advance()
-		}
-		if s.detached || s.node == nil {
-			return
-		}
-		if s.updateServing(); s.detached || !s.node.HasReady() {
-			return
-		}
-		ready := s.node.Ready()
-		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				s.acceptAppend(m)
-			case raft.LocalApplyThread:
-				s.release.held = append(s.release.held, m.GetEntries()...)
-			default:
-				s.send(m)
-			}
-		}
-		s.observeRole(ready.SoftState)
-		s.proposals.confirmReads(ready.ReadStates)
-		s.release.scheduleApply()
-	}
-}
 
 // writeRequest is one step of the log's history. The fields take effect in this order.
 type writeRequest struct {
@@ -57,69 +25,78 @@ func (w *writeRequest) needsDisk() bool {
 // writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes and
 // admitAppend bound it on a follower, and maxPendingBytes on a leader.
 type writeQueue struct {
+	session *session
+
 	requests   []writeRequest
 	inProgress []writeRequest // not yet in the log store
-	busy       bool
+	isBusy     bool
 	startTime  time.Duration
 }
 
 // admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
 // ones that follow each heartbeat, and each would queue a response.
-func (s *session) admitAppend(m *raftpb.Message) bool {
-	return m.GetType() != raftpb.MsgApp || len(s.writes.requests) < 2*maxInFlightCount
+func (queue *writeQueue) admitAppend(m *raftpb.Message) bool {
+	return m.GetType() != raftpb.MsgApp || len(queue.requests) < 2*maxInFlightCount
 }
 
-func (s *session) acceptAppend(m *raftpb.Message) {
+func (queue *writeQueue) acceptAppend(m *raftpb.Message) {
+	s := queue.session
 	node := s.node
 	request := writeRequest{entries: m.GetEntries(), done: func() {
 		if s.node == node {
-			s.deliverResponses(m)
+			queue.deliverResponses(m)
 		}
 	}}
 	// The commit index is not stored: a restarted replica learns it from the leader.
 	if m.Term != nil && (m.GetTerm() != s.hardState.Term || m.GetVote() != s.hardState.Vote) {
 		s.hardState.Term, s.hardState.Vote = m.GetTerm(), m.GetVote()
 		request.hardState = new(s.hardState)
-		s.observeTerm()
+		s.election.observeTerm()
 	}
 	if m.GetSnapshot() != nil {
-		request.install = s.download
-		s.last, s.lineage = s.download.applied.Position, s.download.applied.Lineage
+		request.install = s.downloads.current
+		s.tail.trackSnapshot(&s.downloads.current.applied)
 	}
-	s.trackEntries(request.entries)
-	s.enqueueWrite(request)
+	s.tail.trackEntries(request.entries)
+	queue.enqueue(request)
 	s.restart.checkFloor()
 }
 
-func (s *session) deliverResponses(m *raftpb.Message) {
+func (queue *writeQueue) deliverResponses(m *raftpb.Message) {
+	s := queue.session
 	for _, response := range m.GetResponses() {
 		if response.GetTo() == s.config.ID {
 			s.step(response)
 		} else {
-			s.send(response)
+			s.transport.send(response)
 		}
 	}
 }
 
-func (s *session) enqueueWrite(request writeRequest) {
-	s.writes.requests = append(s.writes.requests, request)
-	s.startWrite()
+func (queue *writeQueue) enqueue(request writeRequest) {
+	queue.requests = append(queue.requests, request)
+	queue.startWrite()
 }
 
-// afterWrites runs event once all queued writes are durable.
-func (s *session) afterWrites(event func()) {
-	s.enqueueWrite(writeRequest{done: func() { s.post(event) }})
+// storeHardState writes the session's current hardState. done is as in writeRequest.
+func (queue *writeQueue) storeHardState(done func()) {
+	queue.enqueue(writeRequest{hardState: new(queue.session.hardState), done: done})
 }
 
-func (s *session) startWrite() {
-	queue := &s.writes
-	if queue.busy {
+// postWhenDurable runs event once all queued writes are durable.
+func (queue *writeQueue) postWhenDurable(event func()) {
+	queue.enqueue(writeRequest{done: func() { queue.session.post(event) }})
+}
+
+func (queue *writeQueue) startWrite() {
+	s := queue.session
+	if queue.isBusy {
 		return
 	}
 	for len(queue.requests) > 0 && !queue.requests[0].needsDisk() {
 		done := queue.requests[0].done
 		queue.requests = queue.requests[1:]
-		if done(); queue.busy || s.detached {
+		if done(); queue.isBusy || s.detached {
 			return // The callback has started a write, or ended the session.
 		}
 	}
@@ -127,7 +104,8 @@ func (s *session) startWrite() {
 	if len(requests) == 0 {
 		return
 	}
-	*queue = writeQueue{inProgress: requests, busy: true, startTime: s.config.Loop.Monotonic()}
+	queue.requests, queue.inProgress = nil, requests
+	queue.isBusy, queue.startTime = true, s.config.Loop.Monotonic()
 	var changes []wal.Change
 	s.runWork(func() (err error) {
 		changes, err = s.disk.write(requests)
@@ -135,19 +113,26 @@ func (s *session) startWrite() {
 	}, func() {
 		duration := s.config.Loop.Monotonic() - queue.startTime
 		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
-		s.measurements.writeCount++
-		s.measurements.writeTime += duration
+		s.measurements.recordWrite(duration)
 		s.log.ApplyChanges(changes)
 		queue.inProgress = nil
 		for _, request := range requests {
-			if request.install != nil && !s.switchState(request.install) {
+			if request.install != nil && !s.downloads.switchState(request.install) {
 				return
 			}
 			if request.done != nil {
 				request.done()
 			}
 		}
-		queue.busy = false
-		s.startWrite()
+		queue.isBusy = false
+		queue.startWrite()
 	})
+}
+
+// getWriteAge returns how long the log write in progress has lasted, or 0.
+func (queue *writeQueue) getWriteAge() time.Duration {
+	if !queue.isBusy {
+		return 0
+	}
+	return queue.session.config.Loop.Monotonic() - queue.startTime
 }

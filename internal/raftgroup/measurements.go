@@ -32,38 +32,35 @@ func (m *measurements) tick() {
 	now := s.config.Loop.Monotonic()
 	if index := s.applied.Position.Index; index != m.appliedIndex {
 		if now-m.progressTime <= maxBusyGap {
-			s.replica.busyDeadline.Store(int64(now + busyTime))
+			s.replica.probes.markBusy(now)
 		}
 		m.appliedIndex, m.progressTime = index, now
 	}
-	needsFollowers := s.getVoterCount() > 3 // Otherwise the leader's vote suffices for a handover.
-	needsLatency := s.replica.isBusy() || s.getWriteAge() > ProbeInterval
+	needsFollowers := s.voters.getCount() > 3 // Otherwise the leader's vote suffices for a handover.
+	needsLatency := s.replica.probes.isBusy() || s.writes.getWriteAge() > ProbeInterval
 	if (needsFollowers || needsLatency) && now-m.probeTime >= s.replica.GetProbeInterval() {
 		m.probeTime = now
 		m.probePeers()
 	}
 	if m.writeCount > 0 {
 		m.writeLatencies.Add(m.writeTime / time.Duration(m.writeCount))
-	} else if age := s.getWriteAge(); age > m.writeLatencies.GetMean() {
+	} else if age := s.writes.getWriteAge(); age > m.writeLatencies.GetMean() {
 		m.writeLatencies.Add(age)
 	}
 	m.writeCount, m.writeTime = 0, 0
-	m.clientCount, m.latency = s.replica.clients.countActive(now), m.estimateLatency()
-	m.isMissingQuorum = needsFollowers && !s.isMajority(1+len(s.listVotingPeers())-m.countUnreachablePeers())
+	m.clientCount, m.latency = s.replica.probes.countClients(now), m.estimateLatency()
+	m.isMissingQuorum = needsFollowers && !s.voters.isMajority(1+len(s.voters.listVotingPeers())-m.countUnreachablePeers())
 }
 
-// getWriteAge returns how long the log write in progress has lasted, or 0.
-func (s *session) getWriteAge() time.Duration {
-	if !s.writes.busy {
-		return 0
-	}
-	return s.config.Loop.Monotonic() - s.writes.startTime
+func (m *measurements) recordWrite(duration time.Duration) {
+	m.writeCount++
+	m.writeTime += duration
 }
 
 // countUnreachablePeers returns the number of peers whose last probe failed.
 func (m *measurements) countUnreachablePeers() (count int) {
-	for _, id := range m.session.listVotingPeers() {
-		if roundTrips := m.session.peers[id].roundTrips; len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] >= callTimeout {
+	for _, id := range m.session.voters.listVotingPeers() {
+		if roundTrips := m.session.transport.links[id].roundTrips; len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] >= callTimeout {
 			count++
 		}
 	}
@@ -74,13 +71,13 @@ func (m *measurements) countUnreachablePeers() (count int) {
 func (m *measurements) probePeers() {
 	s := m.session
 	startTime := s.config.Loop.Monotonic()
-	for _, id := range s.listVotingPeers() {
+	for _, id := range s.voters.listVotingPeers() {
 		methodProbe.Go(s.config.Peers[id], &probeRequest{}, callTimeout, func(_ *probeReply, err error) {
 			roundTrip := s.config.Loop.Monotonic() - startTime
 			if err != nil {
 				roundTrip = callTimeout
 			}
-			s.config.Loop.Post(func() { s.peers[id].roundTrips.Add(roundTrip) })
+			s.config.Loop.Post(func() { s.transport.links[id].roundTrips.Add(roundTrip) })
 		})
 	}
 }
@@ -90,11 +87,11 @@ func (m *measurements) probePeers() {
 func (m *measurements) estimateLatency() time.Duration {
 	s := m.session
 	roundTrips := append(make([]time.Duration, 0, 5), 0) // The replica is part of the quorum.
-	for _, id := range s.listVotingPeers() {
-		if len(s.peers[id].roundTrips) == 0 {
+	for _, id := range s.voters.listVotingPeers() {
+		if len(s.transport.links[id].roundTrips) == 0 {
 			return 0
 		}
-		roundTrips = append(roundTrips, slices.Min(s.peers[id].roundTrips)) // Only a lasting delay counts.
+		roundTrips = append(roundTrips, slices.Min(s.transport.links[id].roundTrips)) // Only a lasting delay counts.
 	}
 	slices.Sort(roundTrips)
 	return m.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2]

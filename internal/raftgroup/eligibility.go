@@ -1,0 +1,41 @@
+package raftgroup
+
+import (
+	"log/slog"
+
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
+)
+
+// The causes that a caller of SetUnfit may declare.
+const (
+	CauseStall      = leadership.CauseStall
+	CauseDependency = leadership.CauseDependency
+	CauseKey        = leadership.CauseKey
+	CauseClock      = leadership.CauseClock
+)
+
+// causeSet has the declared causes for which a replica is ineligible to lead.
+type causeSet struct {
+	logger *slog.Logger
+	causes leadership.Cause
+}
+
+// update adds cause, or removes it if reason is empty.
+func (c *causeSet) update(cause leadership.Cause, reason string) {
+	previous := c.causes
+	c.causes &^= cause
+	if reason != "" {
+		c.causes |= cause
+	}
+	if c.causes != previous {
+		c.logger.Info("fitness to lead changed", "unfit", reason)
+	}
+}
+
+// SetUnfit declares the replica unfit to lead for cause, or withdraws cause if reason is empty. It may
+// be called from any goroutine, and repeatedly. An unfit replica hands over, leaves elections to
+// fitter replicas and is not a preferred replica. If no replica is fitter it still leads, so the
+// state machine must refuse what would be wrong. Status.Ready is not affected.
+func (r *Replica) SetUnfit(cause leadership.Cause, reason string) {
+	r.config.Loop.Post(func() { r.ineligibility.update(cause, reason) })
+}

@@ -1,0 +1,68 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// peerSet is the other replicas of the configuration, whether they vote or not.
+type peerSet struct {
+	replica *Replica
+	// config is the replica's. The set is the only writer of its fields Peers, AppendPeers and VoterCount.
+	config *Config
+	ids    []uint64 // sorted, without config.ID
+}
+
+func (p *peerSet) replace(peers, appendPeers map[uint64]rpc.Caller, voterCount int) {
+	p.config.Peers, p.config.AppendPeers, p.config.VoterCount = peers, appendPeers, voterCount
+	p.sortIDs()
+}
+
+func (p *peerSet) sortIDs() {
+	p.ids = slices.DeleteFunc(slices.Sorted(maps.Keys(p.config.Peers)), func(id uint64) bool { return id == p.config.ID })
+}
+
+func (p *peerSet) getListedCount() int { return len(p.ids) + 1 }
+
+func (p *peerSet) getTargetCount() int { return cmp.Or(p.config.VoterCount, p.getListedCount()) }
+
+func (p *peerSet) makeAddress(to uint64) address {
+	header := address{Group: p.config.Group, From: p.config.ID, To: to}
+	if s := p.replica.session; s != nil {
+		header.Membership = new(s.hardState.Membership)
+	}
+	return header
+}
+
+func (p *peerSet) checkAddress(a address) error {
+	if a.Group != p.config.Group || a.To != p.config.ID || !slices.Contains(p.ids, a.From) {
+		return fmt.Errorf("%w: a request from replica %d to replica %d of group %q reached replica %d of group %q",
+			rpc.ErrRejected, a.From, a.To, a.Group, p.config.ID, p.config.Group)
+	}
+	return nil
+}
+
+// callAll calls method on all other replicas, and then done with the successful answers by ID.
+func (p *peerSet) callAll(method *rpc.Method[address, report], done func(map[uint64]*report)) {
+	answers, awaitedCount := make(map[uint64]*report), len(p.ids)+1
+	countResponse := func() {
+		if awaitedCount--; awaitedCount == 0 {
+			done(answers)
+		}
+	}
+	for _, id := range p.ids {
+		method.Go(p.config.Peers[id], new(p.makeAddress(id)), callTimeout, func(answer *report, err error) {
+			p.config.Loop.Post(func() {
+				if err == nil {
+					answers[id] = answer
+				}
+				countResponse()
+			})
+		})
+	}
+	countResponse()
+}

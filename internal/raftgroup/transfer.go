@@ -1,0 +1,102 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"heliotrope.example/mtca/internal/raftgroup/leadership"
+)
+
+// transferController moves the leadership to a more eligible or a preferred replica. It collects the observations from which
+// policy decides.
+type transferController struct {
+	session *session
+
+	policy leadership.Policy
+}
+
+// tick runs on a leader.
+func (t *transferController) tick() {
+	s := t.session
+	if !s.serving && s.objection == "" || s.node.BasicStatus().LeadTransferee != raft.None {
+		t.policy.ResetTimers()
+		return
+	}
+	own := t.getEligibility()
+	selected := t.policy.SelectTransfer(&leadership.Observation{
+		Own: own, IsPreferred: s.config.Preferred, IsBusy: s.replica.probes.isBusy(), LastIndex: s.tail.last.Index, Followers: t.listEligibleFollowers(),
+		Now: s.config.Loop.Monotonic(), Interval: tickInterval, ProbeInterval: s.replica.GetProbeInterval(), PreferredDelay: s.config.Limits.LeadershipTransferDelay,
+	})
+	switch target := selected.Target; {
+	case target.ID == raft.None:
+		return
+	case selected.Ineligibility == leadership.IneligibilityNone:
+		s.config.Logger.Info("handing over to the preferred replica", "replica", target.ID)
+	default:
+		s.config.Logger.Warn("handing over to a fitter replica", "replica", target.ID, "deficit", selected.Ineligibility.String(),
+			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Eligibility.ClientCount,
+			"latency", own.Latency, "target_latency", target.Eligibility.Latency)
+	}
+	t.transferTo(selected.Target.ID)
+}
+
+// listEligibleFollowers returns the active followers that may lead.
+func (t *transferController) listEligibleFollowers() (followers []leadership.Follower) {
+	s := t.session
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if peer := s.transport.links[id]; s.transport.isPeerActive(id) && s.voters.canLead(id) {
+			followers = append(followers, leadership.Follower{
+				ID: id, Eligibility: peer.fitness, IsReady: peer.ready, IsPreferred: peer.preferred, AppliedIndex: peer.applied, MatchIndex: progress.Match,
+			})
+		}
+	})
+	return followers
+}
+
+// transferToAnyFollower hands over to the best follower, even if this replica is fitter.
+func (t *transferController) transferToAnyFollower() {
+	if t.session.leaderTerm != 0 {
+		t.transferToBestFollower(func(leadership.Follower) bool { return true })
+	}
+}
+
+func (t *transferController) transferToBestFollower(isEligible func(leadership.Follower) bool) {
+	if target := leadership.FindBestFollower(t.listEligibleFollowers(), isEligible); target.ID != raft.None {
+		t.transferTo(target.ID)
+	}
+}
+
+// transferTo makes Raft refuse proposals until targetID leads, or for checkQuorumTicks.
+func (t *transferController) transferTo(targetID uint64) {
+	s := t.session
+	s.proposals.flushRequests()
+	s.node.TransferLeader(targetID)
+}
+
+func (t *transferController) resetTimers() { t.policy.ResetTimers() }
+
+// adoptBackoff copies the backoff counts of the leader, so that they outlast a change of leader.
+func (t *transferController) adoptBackoff(leader *peerStatus) {
+	t.policy.BackoffCount, t.policy.LatencyBackoffCount = leader.BackoffCount, leader.LatencyBackoffCount
+}
+
+// hasMoreEligiblePeer reports whether this replica is unfit, and a peer was less so when
+// it was last heard.
+func (t *transferController) hasMoreEligiblePeer() bool {
+	s := t.session
+	return slices.ContainsFunc(s.voters.listVotingPeers(), func(id uint64) bool {
+		return s.transport.links[id].fitness.Causes < s.replica.ineligibility.causes
+	})
+}
+
+func (t *transferController) getEligibility() leadership.Eligibility {
+	s := t.session
+	own := leadership.Eligibility{Causes: s.replica.ineligibility.causes, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
+	own.IsMissingArchive = s.config.Archive != nil && !s.applied.Archive.IsActive && !s.archiveHealth.isReachable
+	if s.measurements.isMissingQuorum {
+		own.Causes |= leadership.CauseNoQuorum
+	}
+	return own
+}
