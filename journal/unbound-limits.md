@@ -42,3 +42,15 @@ still waited. A resolver now counts as recovering for as long as its probes had 
 
 Unbound discards a response that arrives after its timeout, which starts at 376 ms and doubles after two tries. Name servers that take 0.9, 2 and 2.8 s pass after 3.5, 7.6 and 8.4 s. One that takes
 5 s failed with every setting above and with `infra-host-ttl: 15`, except 8 of 150 checks with `unknown-server-time-limit: 1500`.
+
+## The resulting file
+
+Unbound 1.17.1 on 3 shared cores, with new domains whose name servers respond after 300 ms:
+
+| Load | Result |
+|---|---|
+| 4,000 CAA checks a second | All pass, 99% within 1.3 s. |
+| 200 a second whose answers need TCP | All pass, 99% within 3.1 s. |
+| 2,000 a second, of which 250 have silent name servers | The others pass, 99% within 1.3 s. |
+| 1,000 a second, of which 500 have silent name servers | Unbound is overloaded. 1% of the others stay `processing`, and so do most of the broken ones. |
+| A domain whose name server takes 2.8 s, or 5 s | It passes after 9 s, or fails, because Unbound discards responses that come after its own timeout. |

@@ -15,3 +15,9 @@ append ends early or in zeros, and is not valid with one bit of its length flipp
 **Cost.** A reader writes `head` once more for each list of events, after it has published them.
 
 **Tests.** `TestCheckStorageFindsCorruptionToEveryKindOfFile`, `TestTornWriteIsToldFromAFlippedBit`.
+
+## What it does not report
+
+It does not report `roots`, if
+the segments supply it, `retention`, a missing `crls`, `copied-end`, a reader's `summaries`, which it derives again, missing seal records, and the loss of one of a mirror's logs together with its [`has-log-` file](../../../docs/reference/formats.md#mirror-state).
+Nor does it report the loss of the newest Raft log files if the state database ends before them, which can follow a crash or a backup of a running node. That disk looks like an older one.
