@@ -72,13 +72,13 @@ func TestPrunedSegmentBlocksNoOtherRepair(t *testing.T) {
 		_ = log.Tiles.CheckSegment(number)
 	}
 	flipBit(t, fs, log.Batches.formatPath(0), log.Batches.files[0].frames[300].nextOffset()-1)
-	if _, err := log.Batches.Read(600); !errors.Is(err, tilestore.ErrCorrupt) || len(log.Tiles.CorruptSegments()) != 3 {
-		t.Fatalf("error is %v and the corrupt segments are %v", err, log.Tiles.CorruptSegments())
+	if _, err := log.Batches.Read(600); !errors.Is(err, tilestore.ErrCorrupt) || len(log.Tiles.Repairer.CorruptSegments()) != 3 {
+		t.Fatalf("error is %v and the corrupt segments are %v", err, log.Tiles.Repairer.CorruptSegments())
 	}
 	for range 8 {
 		_ = runCopier(source, destination, (*Copier).Repair)
 	}
-	if numbers := log.Tiles.CorruptSegments(); !slices.Equal(numbers, []uint64{0}) {
+	if numbers := log.Tiles.Repairer.CorruptSegments(); !slices.Equal(numbers, []uint64{0}) {
 		t.Errorf("the corrupt segments are %v, expected only the pruned one", numbers)
 	}
 	checkBatches(t, log, 512, target.Size)

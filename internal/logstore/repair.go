@@ -16,10 +16,10 @@ import (
 func (c *Copier) Repair(done func(error)) {
 	var repairs []func()
 	for _, log := range c.Store.listLogs() {
-		for _, number := range log.Tiles.CorruptSegments() {
+		for _, number := range log.Tiles.Repairer.CorruptSegments() {
 			repairs = append(repairs, func() { c.repairSegment(log, number, done) })
 		}
-		for _, tileIndex := range log.Tiles.CorruptBundles() {
+		for _, tileIndex := range log.Tiles.Repairer.CorruptBundles() {
 			repairs = append(repairs, func() { c.repairBundle(log, tileIndex, done) })
 		}
 		if start, end := log.Batches.getCorruptRange(); start < end {
@@ -35,7 +35,7 @@ func (c *Copier) Repair(done func(error)) {
 
 func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 	c.Store.options.Logger.Warn("repairing a corrupt segment", "log_number", log.Number, "segment", number)
-	repair := log.Tiles.StartRepair(number)
+	repair := log.Tiles.Repairer.StartRepair(number)
 	c.fetchBundles(log, number*log.Tiles.SegmentSize(), (number+1)*log.Tiles.SegmentSize(), repair.AddBundle, func(err error) {
 		c.run(func() error {
 			if err == nil {
@@ -49,7 +49,7 @@ func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 func (c *Copier) repairBundle(log *Log, tileIndex uint64, done func(error)) {
 	c.Store.options.Logger.Warn("repairing a corrupt bundle of the tail file", "log_number", log.Number, "tile_index", tileIndex)
 	c.fetchBundles(log, tileIndex*tilestore.TileWidth, (tileIndex+1)*tilestore.TileWidth, func(bundle []byte) error {
-		return log.Tiles.RepairBundle(tileIndex, bundle)
+		return log.Tiles.Repairer.RepairBundle(tileIndex, bundle)
 	}, done)
 }
 
@@ -193,6 +193,6 @@ func (s *BatchStore) rewriteCorruptFile(records []*sequencerapi.BatchRecord) err
 func (s *Store) NeedsRepair() bool {
 	return slices.ContainsFunc(s.listLogs(), func(log *Log) bool {
 		start, end := log.Batches.getCorruptRange()
-		return start < end || len(log.Tiles.CorruptSegments()) > 0 || len(log.Tiles.CorruptBundles()) > 0
+		return start < end || len(log.Tiles.Repairer.CorruptSegments()) > 0 || len(log.Tiles.Repairer.CorruptBundles()) > 0
 	})
 }

@@ -59,7 +59,7 @@ func TestMirrorCosignsNothingAfterALostBundleUntilItsRepair(t *testing.T) {
 	if status := m.GetStatus(); status.CosignedSize != 300 || !strings.Contains(status.Reason, "damaged bundles") {
 		t.Fatalf("status is %+v, expected the cosigned size 300 and a damaged bundle", status)
 	}
-	testutil.RequireNoError(t, store.RepairBundle(0, bundle))
+	testutil.RequireNoError(t, store.Repairer.RepairBundle(0, bundle))
 	m.WaitForResult(400)
 	requireCosignedDurable(t, cluster, m)
 }
@@ -82,8 +82,8 @@ func TestMirrorCosignsNothingWithoutItsSegmentsUntilTheirRepair(t *testing.T) {
 			t.Errorf("isRestarted %v: status is %+v, expected the cosigned size 600 and damaged segments", isRestarted, status)
 		}
 		store = m.Server.GetStore(cluster.Log.Origin)
-		for _, number := range store.CorruptSegments() {
-			testutil.RequireNoError(t, store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return bundles[tileIndex], nil }))
+		for _, number := range store.Repairer.CorruptSegments() {
+			testutil.RequireNoError(t, store.Repairer.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return bundles[tileIndex], nil }))
 		}
 		m.WaitForResult(700)
 		requireCosignedDurable(t, cluster, m)

@@ -195,10 +195,10 @@ func repairSegments(t *testing.T, cluster *mirrortest.Cluster, m *mirrortest.Mir
 			m.Get(mtc.Tile{Level: level, Index: index, Width: mtc.TileWidth}.Path())
 		}
 	}
-	for _, number := range store.CorruptSegments() {
+	for _, number := range store.Repairer.CorruptSegments() {
 		c := &client{t: t, cluster: cluster, mirror: m, log: cluster.Log}
 		requireStatus(t, c.addEntries(store.Size(), store.Size()), http.StatusServiceUnavailable, "")
-		testutil.RequireNoError(t, store.RepairSegment(number, cluster.Log.Store.ReadBundle))
+		testutil.RequireNoError(t, store.Repairer.RepairSegment(number, cluster.Log.Store.ReadBundle))
 	}
 }
 

@@ -294,7 +294,7 @@ func (v *logView) checkCosigning() error {
 	}
 	if v.storage != nil {
 		// No entry after such a bundle is durable. This comes first, because a seal turns it into a damaged segment.
-		if indexes := v.storage.store.CorruptBundles(); len(indexes) > 0 {
+		if indexes := v.storage.store.Repairer.CorruptBundles(); len(indexes) > 0 {
 			return newStatusError(http.StatusServiceUnavailable, "repairing %d damaged bundles, from tile %d", len(indexes), indexes[0])
 		}
 		if numbers := v.storage.listBlockingSegments(); len(numbers) > 0 {

@@ -120,7 +120,7 @@ func (s MaintainedStore) TolerateCorruption(segmentCount uint64) {
 
 // listBlockingSegments returns the damaged segments that must be repaired before the mirror signs.
 func (s *storage) listBlockingSegments() []uint64 {
-	return slices.DeleteFunc(s.store.CorruptSegments(), func(number uint64) bool { return number < s.toleratedCount.Load() })
+	return slices.DeleteFunc(s.store.Repairer.CorruptSegments(), func(number uint64) bool { return number < s.toleratedCount.Load() })
 }
 
 // isExpired reports whether the error of a read concerns only entries that the mirror need not hold.

@@ -221,7 +221,7 @@ func (n *node) checkTiles(ctx context.Context, log storedLog, target *logstore.T
 		logReport.MinimumIndex, err = store.FindArchivedMinimum()
 	}
 	for _, segment := range damaged {
-		if segment.Number*store.SegmentSize() >= logReport.MinimumIndex || store.HasSegmentFile(segment.Number) {
+		if segment.Number*store.SegmentSize() >= logReport.MinimumIndex || store.Repairer.HasSegmentFile(segment.Number) {
 			report.addProblem(log.directory, segment)
 		}
 	}

@@ -28,7 +28,7 @@ func (s *Store) Append(firstIndex uint64, entries [][]byte, leafHashes []mtc.Has
 	start, err := s.countStored(firstIndex, leafHashes)
 	for err == nil && start < len(entries) {
 		end := min(len(entries), start+TileWidth-int((firstIndex+uint64(start))%TileWidth))
-		s.extendLog(func(segment *memorySegment) { segment.appendEntries(entries[start:end], leafHashes[start:end]) })
+		s.segments.extendLog(func(segment *memorySegment) { segment.appendEntries(entries[start:end], leafHashes[start:end]) })
 		err = s.limitUnsynced(measureBundle(entries[start:end]), end-start)
 		start = end
 	}
@@ -51,7 +51,7 @@ func (s *Store) AppendBundle(firstIndex uint64, compressed []byte, leafHashes []
 		return err
 	}
 	compressed = bytes.Clone(compressed)
-	s.extendLog(func(segment *memorySegment) { segment.completeTile(compressed, leafHashes) })
+	s.segments.extendLog(func(segment *memorySegment) { segment.completeTile(compressed, leafHashes) })
 	return s.limitUnsynced(len(compressed), TileWidth)
 }
 
@@ -79,23 +79,8 @@ func (s *Store) countStored(firstIndex uint64, leafHashes []mtc.Hash) (int, erro
 	return int(end - firstIndex), nil
 }
 
-// extendLog lets addEntries add to the incomplete last segment, and publishes the result to readers.
-func (s *Store) extendLog(addEntries func(*memorySegment)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.size%s.SegmentSize() == 0 {
-		s.unsealed = append(s.unsealed, newMemorySegment(s.size>>s.height, s.height))
-	}
-	segment := s.unsealed[len(s.unsealed)-1]
-	addEntries(segment)
-	s.size = segment.number<<s.height + uint64(len(segment.tree.levels[0]))
-	if segment.isComplete() {
-		s.upper.appendLeaves(segment.getRoot())
-	}
-}
-
 func (s *Store) limitUnsynced(bundleBytes, entryCount int) error {
-	if s.unsyncedBytes.Add(int64(bundleBytes+2*hashSize*entryCount)) > maxUnsyncedBytes {
+	if s.writer.unsyncedBytes.Add(int64(bundleBytes+2*hashSize*entryCount)) > maxUnsyncedBytes {
 		return s.Sync()
 	}
 	return nil

@@ -20,7 +20,7 @@ import (
 // is stored. It returns the damaged segments in order, and calls reportProgress, one call at a
 // time, with the number of entries checked so far.
 func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64)) ([]*CorruptSegmentError, error) {
-	start, end := s.getSealedRange()
+	start, end := s.segments.getSealedRange()
 	var (
 		mutex        sync.Mutex
 		damaged      []*CorruptSegmentError
@@ -42,7 +42,7 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 		})
 	}
 	err := cmp.Or(group.Wait(), ctx.Err())
-	for index, size := end<<s.height, s.Size(); index < size && err == nil; index += TileWidth {
+	for index, size := end<<s.segments.height, s.Size(); index < size && err == nil; index += TileWidth {
 		err = s.checkLeafHashes(index, min(index+TileWidth, size))
 	}
 	slices.SortFunc(damaged, func(a, b *CorruptSegmentError) int { return cmp.Compare(a.Number, b.Number) })
@@ -51,30 +51,34 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 
 // CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is damaged.
 func (s *Store) CheckSegment(number uint64) error {
-	isDeleted := s.files.evictUnlessDeleted(number)
-	_, err := s.readVerifiedSegment(number)
-	if err == nil && isDeleted && !s.isArchived(number) {
-		return s.files.reportMissing(number)
+	return s.segments.checkSegment(number)
+}
+
+func (t *segmentTable) checkSegment(number uint64) error {
+	isDeleted := t.files.evictUnlessDeleted(number)
+	_, err := t.readVerifiedSegment(number)
+	if err == nil && isDeleted && !t.isArchived(number) {
+		return t.files.reportMissing(number)
 	}
 	return err
 }
 
 // readVerifiedSegment returns a reader of the file of a sealed segment, after it has checked that the file is, byte for
 // byte, what its bundles produce, and that they hash to the segment's root.
-func (s *Store) readVerifiedSegment(number uint64) (*io.SectionReader, error) {
-	view, err := s.locateSegment(number << s.height)
+func (t *segmentTable) readVerifiedSegment(number uint64) (*io.SectionReader, error) {
+	view, err := t.locateSegment(number << t.height)
 	if err != nil {
 		return nil, err
 	}
 	if !view.isSealed {
 		return nil, fmt.Errorf("%w: segment %d is not sealed", ErrOutOfRange, number)
 	}
-	sealed, segment := view.sealed, newMemorySegment(number, s.height)
+	sealed, segment := view.sealed, newMemorySegment(number, t.height)
 	for err == nil && !segment.isComplete() {
 		err = hashStoredBundle(sealed, segment)
 	}
 	if errors.Is(err, errInvalidBundle) || err == nil && segment.getRoot() != sealed.root {
-		return nil, s.files.reportCorrupt(number, "the entries do not hash to the segment's root")
+		return nil, t.files.reportCorrupt(number, "the entries do not hash to the segment's root")
 	} else if err != nil {
 		return nil, err
 	}
@@ -85,7 +89,7 @@ func (s *Store) readVerifiedSegment(number uint64) (*io.SectionReader, error) {
 		return nil, err
 	}
 	if !bytes.Equal(expected.Bytes(), stored) {
-		return nil, s.files.reportCorrupt(number, "the stored hashes differ from those of the entries")
+		return nil, t.files.reportCorrupt(number, "the stored hashes differ from those of the entries")
 	}
 	return newSegmentReader(sealed, stored, segment.bundles), nil
 }

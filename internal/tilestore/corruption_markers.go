@@ -23,42 +23,42 @@ func (f *segmentFiles) createMarker(number uint64) {
 
 // loadMarkers lists the marked local segments in CorruptSegments, and deletes the other markers. The operator may
 // have replaced the files, so it checks them, but to bound the time of Open only up to the first damaged one.
-func (s *Store) loadMarkers() error {
-	numbers, err := s.files.listWithSuffix(markerSuffix)
+func (r *Repairer) loadMarkers() error {
+	numbers, err := r.segments.files.listWithSuffix(markerSuffix)
 	hasCorruption := false
 	for _, number := range numbers {
-		isLocal := s.MinimumIndex()>>s.height <= number && number < s.sealedCount && !s.isArchived(number)
-		if isLocal && (hasCorruption || errors.Is(s.CheckSegment(number), ErrCorrupt)) {
-			hasCorruption, s.files.corrupt[number] = true, struct{}{}
+		isLocal := r.segments.getMinimumIndex()>>r.segments.height <= number && number < r.segments.sealedCount && !r.segments.isArchived(number)
+		if isLocal && (hasCorruption || errors.Is(r.segments.checkSegment(number), ErrCorrupt)) {
+			hasCorruption, r.segments.files.corrupt[number] = true, struct{}{}
 		} else {
-			s.files.removeMarker(number)
+			r.segments.files.removeMarker(number)
 		}
 	}
 	return err
 }
 
 // FindDeletedSegments lists the local segments that have no file in CorruptSegments. It delays Sync only if it misses one.
-func (s *Store) FindDeletedSegments() error {
-	if missing, err := s.listMissingSegments(); len(missing) == 0 {
+func (r *Repairer) FindDeletedSegments() error {
+	if missing, err := r.segments.listMissingSegments(); len(missing) == 0 {
 		return err
 	}
-	return s.runReclaim(s.markMissingSegments) // Only syncMutex rules out a concurrent seal, repair or removal.
+	return r.writer.runReclaim(r.segments.markMissingSegments) // Only syncMutex rules out a concurrent seal, repair or removal.
 }
 
 // markMissingSegments lists the local segments that have no file in CorruptSegments, even beyond maxCorruptSegments.
-func (s *Store) markMissingSegments() error {
-	missing, err := s.listMissingSegments()
+func (t *segmentTable) markMissingSegments() error {
+	missing, err := t.listMissingSegments()
 	for _, number := range missing {
-		s.files.setCorrupt(number, true)
+		t.files.setCorrupt(number, true)
 	}
 	return err
 }
 
-func (s *Store) listMissingSegments() (missing []uint64, err error) {
-	numbers, err := s.files.list()
-	start, end := s.getSealedRange()
+func (t *segmentTable) listMissingSegments() (missing []uint64, err error) {
+	numbers, err := t.files.list()
+	start, end := t.getSealedRange()
 	for number := start; err == nil && number < end; number++ {
-		if _, hasFile := slices.BinarySearch(numbers, number); !hasFile && !s.isArchived(number) {
+		if _, hasFile := slices.BinarySearch(numbers, number); !hasFile && !t.isArchived(number) {
 			missing = append(missing, number)
 		}
 	}

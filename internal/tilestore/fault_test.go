@@ -111,12 +111,12 @@ func TestCorruptSegmentIsDetectedAndRepaired(t *testing.T) {
 	for i, damage := range damages {
 		damage()
 		store := openStore(t, getTestOptions(fs))
-		if err := log.compare(store); !errors.Is(err, ErrCorrupt) || !slices.Equal(store.CorruptSegments(), []uint64{1}) {
-			t.Fatalf("damage %d: error is %v, corrupt segments are %v", i, err, store.CorruptSegments())
+		if err := log.compare(store); !errors.Is(err, ErrCorrupt) || !slices.Equal(store.Repairer.CorruptSegments(), []uint64{1}) {
+			t.Fatalf("damage %d: error is %v, corrupt segments are %v", i, err, store.Repairer.CorruptSegments())
 		}
-		testutil.RequireNoError(t, store.RepairSegment(1, log.readBundle))
-		if err := log.compare(store); err != nil || len(store.CorruptSegments()) != 0 {
-			t.Fatalf("damage %d: after repair the error is %v, corrupt segments are %v", i, err, store.CorruptSegments())
+		testutil.RequireNoError(t, store.Repairer.RepairSegment(1, log.readBundle))
+		if err := log.compare(store); err != nil || len(store.Repairer.CorruptSegments()) != 0 {
+			t.Fatalf("damage %d: after repair the error is %v, corrupt segments are %v", i, err, store.Repairer.CorruptSegments())
 		}
 	}
 }
@@ -138,7 +138,7 @@ func TestSegmentOfAnotherLogYieldsNoTile(t *testing.T) {
 func TestRepairRejectsOtherEntries(t *testing.T) {
 	log := newReferenceLog(2 * testSegmentSize)
 	store := createStore(t, getTestOptions(vfs.NewMem()), log)
-	err := store.RepairSegment(0, func(tileIndex uint64) ([]byte, error) { return log.readBundle(tileIndex + 1) })
+	err := store.Repairer.RepairSegment(0, func(tileIndex uint64) ([]byte, error) { return log.readBundle(tileIndex + 1) })
 	if !errors.Is(err, ErrConflict) {
 		t.Errorf("error is %v, expected ErrConflict", err)
 	}
@@ -184,16 +184,16 @@ func TestCheckFindsAnOpenSegmentFileThatIsDeletedOrReplaced(t *testing.T) {
 		if isReplaced {
 			writeTestFile(t, fs, getSegmentPath(1), nil)
 		}
-		for _, err := range []error{store.CheckSegment(1), store.ProbeSegment(t.Context(), 1)} {
-			if !errors.Is(err, ErrCorrupt) || !slices.Equal(store.CorruptSegments(), []uint64{1}) {
-				t.Fatalf("isReplaced %v: error is %v, corrupt segments are %v", isReplaced, err, store.CorruptSegments())
+		for _, err := range []error{store.CheckSegment(1), store.Repairer.ProbeSegment(t.Context(), 1)} {
+			if !errors.Is(err, ErrCorrupt) || !slices.Equal(store.Repairer.CorruptSegments(), []uint64{1}) {
+				t.Fatalf("isReplaced %v: error is %v, corrupt segments are %v", isReplaced, err, store.Repairer.CorruptSegments())
 			}
 		}
 		source := store.ReadBundle // The deleted file stays readable, because it may be the last copy.
 		if isReplaced {
 			source = log.readBundle
 		}
-		testutil.RequireNoError(t, store.RepairSegment(1, source))
+		testutil.RequireNoError(t, store.Repairer.RepairSegment(1, source))
 		testutil.RequireNoError(t, errors.Join(store.CheckSegment(1), log.compare(openStore(t, getTestOptions(fs)))))
 	}
 }
@@ -207,8 +207,8 @@ func TestKnownCorruptionOutlastsARestartUntilItsRepair(t *testing.T) {
 		t.Helper()
 		testutil.RequireNoError(t, store.Close())
 		store = openStore(t, options)
-		if marked := testutil.Must(store.files.listWithSuffix(markerSuffix)); !slices.Equal(store.CorruptSegments(), expected) || !slices.Equal(marked, expected) {
-			t.Fatalf("corrupt segments are %v and marked ones %v, expected %v", store.CorruptSegments(), marked, expected)
+		if marked := testutil.Must(store.segments.files.listWithSuffix(markerSuffix)); !slices.Equal(store.Repairer.CorruptSegments(), expected) || !slices.Equal(marked, expected) {
+			t.Fatalf("corrupt segments are %v and marked ones %v, expected %v", store.Repairer.CorruptSegments(), marked, expected)
 		}
 	}
 	for number := range uint64(3) {
@@ -216,7 +216,7 @@ func TestKnownCorruptionOutlastsARestartUntilItsRepair(t *testing.T) {
 	}
 	testutil.Must(store.Check(t.Context(), func(uint64) {}))
 	requireAfterRestart(0, 1, 2)
-	testutil.RequireNoError(t, store.RepairSegment(2, log.readBundle))
+	testutil.RequireNoError(t, store.Repairer.RepairSegment(2, log.readBundle))
 	requireAfterRestart(0, 1)
 	testutil.RequireNoError(t, store.Prune(t.Context(), testSegmentSize))
 	requireAfterRestart(1)
@@ -239,7 +239,7 @@ func TestOnlyDurablyCopiedSegmentsLeaveAReplacedStore(t *testing.T) {
 	entries[testSegmentSize] = []byte("another entry")
 	store := openStore(t, options)
 	testutil.RequireNoError(t, errors.Join(store.Append(0, entries, HashEntries(entries)), store.Sync()))
-	if numbers := testutil.Must(replaced.files.list()); !slices.Equal(numbers, []uint64{1, 2}) {
+	if numbers := testutil.Must(replaced.segments.files.list()); !slices.Equal(numbers, []uint64{1, 2}) {
 		t.Errorf("the replaced store has the segments %v, expected 1, which differs, and 2, which is not copied", numbers)
 	}
 }
@@ -254,8 +254,8 @@ func TestDeletedRootsFileLosesNoArchivedSegment(t *testing.T) {
 		if isArchivedFirst {
 			before, after = after, before
 		}
-		testutil.RequireNoError(t, errors.Join(before(), fs.Remove(store.directory.join(rootsName)), store.directory.sync(), after()))
-		testutil.RequireNoError(t, store.files.syncDirectory())
+		testutil.RequireNoError(t, errors.Join(before(), fs.Remove(store.writer.directory.join(rootsName)), store.writer.directory.sync(), after()))
+		testutil.RequireNoError(t, store.segments.files.syncDirectory())
 		options.FS = fs.CrashClone(vfs.CrashCloneCfg{})
 		if size := openStore(t, options).Size(); size != store.Size() {
 			t.Errorf("isArchivedFirst %v: size is %d after a crash, expected %d", isArchivedFirst, size, store.Size())
@@ -266,12 +266,12 @@ func TestDeletedRootsFileLosesNoArchivedSegment(t *testing.T) {
 func TestDeletedManifestIsWrittenAgainUnlessTheSegmentsAreGone(t *testing.T) {
 	fs := vfs.NewMem()
 	store := createStore(t, getTestOptions(fs), newReferenceLog(2*testSegmentSize))
-	testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), testSegmentSize), fs.Remove(store.directory.join(manifestName)), store.Sync()))
+	testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), testSegmentSize), fs.Remove(store.writer.directory.join(manifestName)), store.Sync()))
 	if index := openStore(t, getTestOptions(fs)).MinimumIndex(); index != testSegmentSize {
 		t.Errorf("minimum index is %d after a restart, expected %d", index, testSegmentSize)
 	}
 	for _, name := range testutil.Must(fs.List(testDirectory)) {
-		testutil.RequireNoError(t, fs.RemoveAll(store.directory.join(name)))
+		testutil.RequireNoError(t, fs.RemoveAll(store.writer.directory.join(name)))
 	}
 	if err, size := store.Sync(), openStore(t, getTestOptions(fs)).Size(); err == nil || size != 0 {
 		t.Errorf("Sync returns %v and the size is %d after a restart, expected an error and 0", err, size)

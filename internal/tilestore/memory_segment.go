@@ -1,6 +1,7 @@
 package tilestore
 
 import (
+	"fmt"
 	"runtime"
 	"sync"
 
@@ -97,4 +98,21 @@ func compressBundles(bundles []*memoryBundle) {
 	}
 	compressShare(0)
 	group.Wait()
+}
+
+func (m *memorySegment) getNextTileIndex() uint64 {
+	return m.number<<(m.height-TileHeight) + uint64(len(m.bundles))
+}
+
+// hashNextBundle completes the next tile with the entries of compressed, and returns its bundle.
+func (m *memorySegment) hashNextBundle(compressed []byte) (*memoryBundle, error) {
+	if m.isComplete() {
+		return nil, fmt.Errorf("%w: bundle %d is beyond segment %d", ErrOutOfRange, m.getNextTileIndex(), m.number)
+	}
+	entries, err := DecodeBundle(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("%w %d: %w", errInvalidBundle, m.getNextTileIndex(), err)
+	}
+	m.completeTile(compressed, HashEntries(entries))
+	return m.bundles[len(m.bundles)-1], nil
 }

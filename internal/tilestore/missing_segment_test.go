@@ -22,9 +22,9 @@ func TestDeletedSegmentIsNotTakenForArchived(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(log.appendTo(store, 3*testSegmentSize), store.Sync(), store.Offload(t.Context(), 0, pinnedSize)))
 		testutil.RequireNoError(t, errors.Join(log.appendTo(store, 5*testSegmentSize), store.Sync(), store.Close()))
 		for _, number := range deleted {
-			testutil.RequireNoError(t, options.FS.Remove(store.files.directory.join(formatSegmentName(number))))
+			testutil.RequireNoError(t, options.FS.Remove(store.segments.files.directory.join(formatSegmentName(number))))
 		}
-		if numbers := openStore(t, options).CorruptSegments(); !slices.Equal(numbers, deleted) {
+		if numbers := openStore(t, options).Repairer.CorruptSegments(); !slices.Equal(numbers, deleted) {
 			t.Errorf("the segments %v are listed for repair, expected %v", numbers, deleted)
 		}
 	}
@@ -36,7 +36,7 @@ func TestTornSlotOfTheRetentionFileLeavesThePreviousRecord(t *testing.T) {
 	for index := range uint64(3) {
 		testutil.RequireNoError(t, store.SavePruningState(PruningState{ReleasedIndex: index}))
 	}
-	testutil.RequireNoError(t, errors.Join(store.retention.overwriteSlot(store.retention.get().sequence%2, []byte("torn")), store.Close()))
+	testutil.RequireNoError(t, errors.Join(store.segments.retention.overwriteSlot(store.segments.retention.get().sequence%2, []byte("torn")), store.Close()))
 	if index := openStore(t, options).GetPruningState().ReleasedIndex; index != 1 {
 		t.Errorf("the released index is %d, expected 1", index)
 	}

@@ -15,41 +15,39 @@ import (
 // sealed segment, and deletes the segments below the minimum index, archived ones included. Their
 // roots remain, and so does every tile of the levels above them.
 func (s *Store) Prune(ctx context.Context, index uint64) error {
-	if err := s.runReclaim(func() error { return s.raiseMinimumIndex(index) }); err != nil {
+	if err := s.writer.runReclaim(func() error { return s.writer.raiseMinimumIndex(index) }); err != nil {
 		return err
 	}
-	if err := s.files.removeLocalBefore(s.files.prunedCount.Load()); err != nil {
+	if err := s.segments.files.removeLocalBefore(s.segments.files.prunedCount.Load()); err != nil {
 		return err
 	}
-	return s.pruneArchive(ctx)
+	return s.archiver.prune(ctx)
 }
 
-func (s *Store) raiseMinimumIndex(index uint64) error {
-	roots := s.SegmentRoots()
-	prunedCount := min(index>>s.height, uint64(len(roots)))
-	if prunedCount<<s.height <= s.MinimumIndex() {
+func (w *logWriter) raiseMinimumIndex(index uint64) error {
+	roots := w.segments.getRoots()
+	prunedCount := min(index>>w.segments.height, uint64(len(roots)))
+	if prunedCount<<w.segments.height <= w.segments.getMinimumIndex() {
 		return nil
 	}
 	// Recovery: the manifest is durable before a file is removed. The next Prune removes the
 	// files that a crash leaves behind.
-	pruned := manifest{s.height, roots[:prunedCount]}
-	err := pruned.write(s.directory)
+	pruned := manifest{w.segments.height, roots[:prunedCount]}
+	err := pruned.write(w.directory)
 	if durablefile.IsDiskFull(err) {
 		// Only the removal makes room. Recovery: a crash leaves missing segments with known roots,
 		// which are repaired or pruned like any damaged ones.
-		if err = s.syncRoots(prunedCount); err == nil {
-			err = s.files.removeLocalBefore(prunedCount)
+		if err = w.syncRoots(prunedCount); err == nil {
+			err = w.segments.files.removeLocalBefore(prunedCount)
 		}
 		if err == nil {
-			err = errors.Join(s.files.syncDirectory(), pruned.write(s.directory))
+			err = errors.Join(w.segments.files.syncDirectory(), pruned.write(w.directory))
 		}
 	}
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.setPrunedCount(prunedCount)
+	w.segments.markPruned(prunedCount)
 	return nil
 }
 
@@ -59,34 +57,30 @@ func (s *Store) raiseMinimumIndex(index uint64) error {
 func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
+	s.writer.syncMutex.Lock()
+	defer s.writer.syncMutex.Unlock()
 	count := uint64(len(segmentRoots))
-	if size := s.Size(); count<<s.height <= size {
-		return fmt.Errorf("cannot skip to index %d, the size is %d", count<<s.height, size)
+	if size := s.Size(); count<<s.segments.height <= size {
+		return fmt.Errorf("cannot skip to index %d, the size is %d", count<<s.segments.height, size)
 	}
-	known := s.upper.levels[0] // changes only under appendMutex
+	known := s.segments.upper.levels[0] // changes only under appendMutex
 	if !slices.Equal(known, segmentRoots[:len(known)]) {
 		return fmt.Errorf("%w: the first %d segment roots differ", ErrConflict, len(known))
 	}
-	return s.runWrite(func() error {
+	return s.writer.runWrite(func() error {
 		if err := s.preserveEntries(); err != nil {
 			return err
 		}
 		// Recovery: the manifest alone defines the new state. replayTail ignores the old tail file.
-		if err := (manifest{s.height, segmentRoots}).write(s.directory); err != nil {
+		if err := (manifest{s.segments.height, segmentRoots}).write(s.writer.directory); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		s.upper.appendLeaves(segmentRoots[len(known):]...)
-		s.unsealed, s.sealedCount, s.size = nil, count, count<<s.height
-		s.setPrunedCount(count)
-		s.mutex.Unlock()
-		s.roots.validCount = len(segmentRoots)
-		if err := s.closeTail(); err != nil {
+		s.segments.resetToRoots(segmentRoots[len(known):], count)
+		s.writer.roots.validCount = len(segmentRoots)
+		if err := s.writer.closeTail(); err != nil {
 			return err
 		}
-		return s.files.removeLocalBefore(count)
+		return s.segments.files.removeLocalBefore(count)
 	})
 }
 
@@ -96,17 +90,17 @@ func (s *Store) preserveEntries() error {
 	if s.preservesSkipped == nil || !s.preservesSkipped() || s.Size() == s.MinimumIndex() {
 		return nil
 	}
-	path := fmt.Sprintf("%s%s%d", s.directory.path, durablefile.SupersededInfix, s.Size())
-	if exists, err := Exists(s.directory.fs, path); exists || err != nil {
+	path := fmt.Sprintf("%s%s%d", s.writer.directory.path, durablefile.SupersededInfix, s.Size())
+	if exists, err := Exists(s.writer.directory.fs, path); exists || err != nil {
 		return err
 	}
-	s.logger.Warn("keeping a clone of the tile store, which skips to the minimum index of its source", "directory", path)
-	return Clone(s.directory.fs, s.directory.path, path)
+	s.writer.logger.Warn("keeping a clone of the tile store, which skips to the minimum index of its source", "directory", path)
+	return Clone(s.writer.directory.fs, s.writer.directory.path, path)
 }
 
 // checkNoClone returns an error while a clone of preserveEntries exists, whose segments may be in the archive.
-func (s *Store) checkNoClone() error {
-	fs, path := s.directory.fs, s.directory.path
+func (a *archiver) checkNoClone() error {
+	fs, path := a.writer.directory.fs, a.writer.directory.path
 	names, err := fs.List(fs.PathDir(path))
 	for _, name := range names {
 		if strings.HasPrefix(name, fs.PathBase(path)+durablefile.SupersededInfix) {
@@ -114,12 +108,6 @@ func (s *Store) checkNoClone() error {
 		}
 	}
 	return err
-}
-
-// setPrunedCount sets the minimum index. The caller holds mutex.
-func (s *Store) setPrunedCount(count uint64) {
-	s.minimumIndex = count << s.height
-	s.files.prunedCount.Store(count)
 }
 
 func (f *segmentFiles) removeLocalBefore(end uint64) error {

@@ -72,7 +72,7 @@ func getArchiveOptions(fs vfs.FS) (Options, *memoryArchive) {
 
 func requireLocalSegments(t *testing.T, store *Store, expected ...uint64) {
 	t.Helper()
-	if numbers, err := store.files.list(); err != nil || !slices.Equal(numbers, expected) {
+	if numbers, err := store.segments.files.list(); err != nil || !slices.Equal(numbers, expected) {
 		t.Fatalf("local segments are %v, expected %v, error %v", numbers, expected, err)
 	}
 }
@@ -145,7 +145,7 @@ func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {
 	for minimumIndex, expected := range map[uint64]error{0: nil, testSegmentSize: ErrCorrupt} {
 		options := getTestOptions(vfs.NewMem())
 		store := createStore(t, options, newReferenceLog(3*testSegmentSize))
-		testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), minimumIndex), options.FS.Remove(store.directory.join(manifestName))))
+		testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), minimumIndex), options.FS.Remove(store.writer.directory.join(manifestName))))
 		if _, err := Open(options); !errors.Is(err, expected) {
 			t.Errorf("minimum index %d: error is %v, expected %v", minimumIndex, err, expected)
 		}
@@ -156,7 +156,7 @@ func TestOldDiskLearnsWhatItHasPrunedFromTheArchive(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	options, archive := getArchiveOptions(fs)
 	store := createStore(t, options, newReferenceLog(5*testSegmentSize))
-	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.Prune(t.Context(), testSegmentSize), store.files.syncDirectory()))
+	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.Prune(t.Context(), testSegmentSize), store.segments.files.syncDirectory()))
 	options.FS = fs.CrashClone(vfs.CrashCloneCfg{})
 	restored := openStore(t, options)
 	requireIndex := func(expectedCount uint64) {
@@ -200,8 +200,8 @@ func TestCrashDuringSkipOffloadAndPruneLosesNothing(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
 	syncedSize = size
 	requireLocalSegments(t, store, 2, 3, 4, 5)
-	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.files.syncDirectory(), store.Prune(t.Context(), 4*testSegmentSize)))
-	testutil.RequireNoError(t, errors.Join(store.directory.sync(), log.compare(store)))
+	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.segments.files.syncDirectory(), store.Prune(t.Context(), 4*testSegmentSize)))
+	testutil.RequireNoError(t, errors.Join(store.writer.directory.sync(), log.compare(store)))
 }
 
 func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
@@ -221,7 +221,7 @@ func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
 	store = openStore(t, options)
 	testutil.RequireNoError(t, store.Offload(t.Context(), localBytes))
 	requireLocalSegments(t, store, 1, 3, 4)
-	testutil.RequireNoError(t, errors.Join(store.RepairSegment(store.CorruptSegments()[0], log.readBundle), store.Offload(t.Context(), localBytes)))
+	testutil.RequireNoError(t, errors.Join(store.Repairer.RepairSegment(store.Repairer.CorruptSegments()[0], log.readBundle), store.Offload(t.Context(), localBytes)))
 	requireLocalSegments(t, store, 3, 4)
 	if index := store.FirstLocalIndex(); index != 3*testSegmentSize {
 		t.Errorf("first local index is %d, expected the start of segment 3", index)
@@ -229,8 +229,8 @@ func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
 
 	archive.err = errors.New("unavailable")
 	store = openStore(t, options)
-	if _, err := store.ReadEntries(0, 1); !errors.Is(err, archive.err) || len(store.CorruptSegments()) != 0 {
-		t.Errorf("error is %v and corrupt segments are %v during an outage", err, store.CorruptSegments())
+	if _, err := store.ReadEntries(0, 1); !errors.Is(err, archive.err) || len(store.Repairer.CorruptSegments()) != 0 {
+		t.Errorf("error is %v and corrupt segments are %v during an outage", err, store.Repairer.CorruptSegments())
 	}
 	archive.err = nil
 	flipBit(t, fs, rootsName, rootRecordSize)

@@ -3,7 +3,6 @@ package tilestore
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -18,23 +17,21 @@ func (s *Store) ReadLeafHashes(start, end uint64) ([]mtc.Hash, error) {
 // level 8*tileLevel.
 func (s *Store) ReadTileHashes(tileLevel int, start, end uint64) ([]byte, error) {
 	level := tileLevel * TileHeight
-	if err := s.checkRange(level, start, end); err != nil || start == end {
+	if err := s.segments.checkRange(level, start, end); err != nil || start == end {
 		return nil, err
 	}
-	if level >= s.height {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		return AppendHashes(nil, s.upper.levels[level-s.height][start:end]), nil
+	if level >= s.segments.height {
+		return s.segments.readUpperHashes(level, start, end), nil
 	}
 	if level == 0 {
-		return collectRange(start*hashSize, end*hashSize, TileWidth*hashSize, s.readLeafTile)
+		return collectRange(start*hashSize, end*hashSize, TileWidth*hashSize, s.segments.readLeafTile)
 	}
-	return collectRange(start*hashSize, end*hashSize, s.SegmentSize()/TileWidth*hashSize, s.readTileRoots)
+	return collectRange(start*hashSize, end*hashSize, s.SegmentSize()/TileWidth*hashSize, s.segments.readTileRoots)
 }
 
 // ReadEntries returns entries [start, end). The caller may keep and modify them.
 func (s *Store) ReadEntries(start, end uint64) ([][]byte, error) {
-	if err := s.checkRange(0, start, end); err != nil {
+	if err := s.segments.checkRange(0, start, end); err != nil {
 		return nil, err
 	}
 	return collectRange(start, end, TileWidth, s.readTileEntries)
@@ -43,23 +40,23 @@ func (s *Store) ReadEntries(start, end uint64) ([][]byte, error) {
 // ReadBundle returns the stored form of a full entry bundle: a gzip stream of entries
 // [tileIndex*TileWidth, (tileIndex+1)*TileWidth). The caller must not modify it.
 func (s *Store) ReadBundle(tileIndex uint64) ([]byte, error) {
-	if err := s.checkRange(TileHeight, tileIndex, tileIndex+1); err != nil {
+	if err := s.segments.checkRange(TileHeight, tileIndex, tileIndex+1); err != nil {
 		return nil, err
 	}
-	compressed, err := s.readFullBundle(tileIndex)
+	compressed, err := s.segments.readFullBundle(tileIndex)
 	if errors.Is(err, errSpillLost) { // A Sync may be between replacing the tail file and recording that.
-		s.syncMutex.Lock()
-		defer s.syncMutex.Unlock()
-		compressed, err = s.readFullBundle(tileIndex)
-		if bundle := s.findUnsealedBundle(tileIndex); bundle != nil {
+		s.writer.syncMutex.Lock()
+		defer s.writer.syncMutex.Unlock()
+		compressed, err = s.segments.readFullBundle(tileIndex)
+		if bundle := s.segments.findUnsealedBundle(tileIndex); bundle != nil {
 			bundle.isCorrupt.Store(errors.Is(err, errSpillLost))
 		}
 	}
 	return compressed, err
 }
 
-func (s *Store) readFullBundle(tileIndex uint64) ([]byte, error) {
-	segment, tile, err := s.locateTile(tileIndex)
+func (t *segmentTable) readFullBundle(tileIndex uint64) ([]byte, error) {
+	segment, tile, err := t.locateTile(tileIndex)
 	switch {
 	case err != nil:
 		return nil, err
@@ -73,20 +70,12 @@ func (s *Store) readFullBundle(tileIndex uint64) ([]byte, error) {
 // ReadBundles is ReadBundle for tiles from start, at least one and at most up to end. It spares an archive the two
 // requests per bundle. The result ends with the bundle that reaches maxBytes, or earlier.
 func (s *Store) ReadBundles(start, end uint64, maxBytes int) ([][]byte, error) {
-	segment, tile, err := s.locateTile(start)
+	segment, tile, err := s.segments.locateTile(start)
 	if err == nil && segment.isSealed && start < end && start*TileWidth < s.FirstLocalIndex() {
 		return segment.sealed.readBundles(tile, int(min(end-start, uint64(segment.sealed.layout.tileCount()-tile))), maxBytes)
 	}
 	bundle, err := s.ReadBundle(start)
 	return [][]byte{bundle}, err
-}
-
-// checkRange checks that nodes [start, end) of a tree level are complete.
-func (s *Store) checkRange(level int, start, end uint64) error {
-	if size := s.Size(); level < 0 || start > end || end > size>>level {
-		return fmt.Errorf("%w: nodes [%d, %d) of level %d, size %d", ErrOutOfRange, start, end, level, size)
-	}
-	return nil
 }
 
 // collectRange returns elements [start, end) of a sequence that readChunk gives in chunks of
@@ -109,15 +98,9 @@ func collectRange[T any](start, end, chunkSize uint64, readChunk func(chunkIndex
 	return result, nil
 }
 
-// locateTile returns the segment of a level 0 tile, and the tile's number within it.
-func (s *Store) locateTile(tileIndex uint64) (segmentView, int, error) {
-	segment, err := s.locateSegment(tileIndex * TileWidth)
-	return segment, int(tileIndex % (s.SegmentSize() / TileWidth)), err
-}
-
 // readLeafTile returns the concatenated leaf hashes of a full or partial tile.
-func (s *Store) readLeafTile(tileIndex uint64) ([]byte, error) {
-	segment, tile, err := s.locateTile(tileIndex)
+func (t *segmentTable) readLeafTile(tileIndex uint64) ([]byte, error) {
+	segment, tile, err := t.locateTile(tileIndex)
 	switch {
 	case err != nil:
 		return nil, err
@@ -129,8 +112,8 @@ func (s *Store) readLeafTile(tileIndex uint64) ([]byte, error) {
 	}
 }
 
-func (s *Store) readTileRoots(segmentNumber uint64) ([]byte, error) {
-	segment, err := s.locateSegment(segmentNumber << s.height)
+func (t *segmentTable) readTileRoots(segmentNumber uint64) ([]byte, error) {
+	segment, err := t.locateSegment(segmentNumber << t.height)
 	if err == nil && segment.isSealed {
 		return segment.sealed.readTileRoots()
 	}
@@ -139,7 +122,7 @@ func (s *Store) readTileRoots(segmentNumber uint64) ([]byte, error) {
 
 // readTileEntries returns a copy of the entries of a full or partial tile.
 func (s *Store) readTileEntries(tileIndex uint64) ([][]byte, error) {
-	segment, tile, err := s.locateTile(tileIndex)
+	segment, tile, err := s.segments.locateTile(tileIndex)
 	if err != nil {
 		return nil, err
 	}

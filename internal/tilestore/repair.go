@@ -1,9 +1,15 @@
 package tilestore
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"sync/atomic"
+
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/mtc"
 )
 
 var errInvalidBundle = errors.New("invalid entry bundle")
@@ -11,23 +17,30 @@ var errInvalidBundle = errors.New("invalid entry bundle")
 // BundleSource returns a full entry bundle as a gzip stream, like Store.ReadBundle.
 type BundleSource func(tileIndex uint64) (compressed []byte, err error)
 
+// Repairer lists the corrupt segments and bundles of a Store, and replaces them from other copies of the log. It is safe for concurrent use.
+type Repairer struct {
+	segments    *segmentTable
+	writer      *logWriter
+	repairCount atomic.Uint64
+}
+
 // CorruptSegments returns the sealed segments in which a read found damage that is not repaired.
-func (s *Store) CorruptSegments() []uint64 {
-	_, end := s.getSealedRange() // Open also reports files beyond the log, which nothing reads
-	return slices.DeleteFunc(s.files.listCorrupt(), func(number uint64) bool { return number >= end })
+func (r *Repairer) CorruptSegments() []uint64 {
+	_, end := r.segments.getSealedRange() // Open also reports files beyond the log, which nothing reads
+	return slices.DeleteFunc(r.segments.files.listCorrupt(), func(number uint64) bool { return number >= end })
 }
 
 // RepairCount returns how many segments RepairSegment has made local since Open.
-func (s *Store) RepairCount() uint64 { return s.repairCount.Load() }
+func (r *Repairer) RepairCount() uint64 { return r.repairCount.Load() }
 
 // RepairSegment writes the file of a sealed segment again, from the entries of source. The source
 // need not be trusted: entries that do not hash to the segment's root give ErrConflict.
-func (s *Store) RepairSegment(number uint64, source BundleSource) error {
-	roots := s.SegmentRoots()
+func (r *Repairer) RepairSegment(number uint64, source BundleSource) error {
+	roots := r.segments.getRoots()
 	if number >= uint64(len(roots)) {
 		return fmt.Errorf("%w: segment %d, %d are sealed", ErrOutOfRange, number, len(roots))
 	}
-	repair := s.StartRepair(number)
+	repair := r.StartRepair(number)
 	for !repair.segment.isComplete() {
 		compressed, err := source(repair.segment.getNextTileIndex())
 		if err == nil {
@@ -41,69 +54,62 @@ func (s *Store) RepairSegment(number uint64, source BundleSource) error {
 }
 
 // CorruptBundles returns the indexes of the unsealed tiles whose bundle a read found damaged in the tail file.
-func (s *Store) CorruptBundles() (tileIndexes []uint64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, segment := range s.unsealed {
-		for tile, bundle := range segment.bundles {
-			if bundle.isCorrupt.Load() {
-				tileIndexes = append(tileIndexes, segment.number<<(s.height-TileHeight)+uint64(tile))
-			}
-		}
-	}
-	return tileIndexes
-}
+func (r *Repairer) CorruptBundles() []uint64 { return r.segments.listCorruptBundles() }
 
 // RepairBundle replaces a bundle of CorruptBundles by compressed, and writes the tail file again.
 // Entries that differ from the stored leaf hashes give ErrConflict.
-func (s *Store) RepairBundle(tileIndex uint64, compressed []byte) error {
+func (r *Repairer) RepairBundle(tileIndex uint64, compressed []byte) error {
 	entries, err := DecodeBundle(compressed)
 	if err != nil {
 		return fmt.Errorf("%w %d: %w", errInvalidBundle, tileIndex, err)
 	}
 	leafHashes := HashEntries(entries)
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
-	bundle := s.findUnsealedBundle(tileIndex)
+	r.writer.syncMutex.Lock()
+	defer r.writer.syncMutex.Unlock()
+	bundle := r.segments.findUnsealedBundle(tileIndex)
 	if bundle == nil || !bundle.isCorrupt.Load() { // If it was sealed meanwhile, CorruptSegments lists its segment.
 		return nil
 	}
-	expected, err := s.ReadLeafHashes(tileIndex*TileWidth, (tileIndex+1)*TileWidth)
+	expected, err := r.segments.readLeafTile(tileIndex)
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(leafHashes, expected) {
+	if !slices.Equal(leafHashes, mtc.AppendHashes(nil, expected)) {
 		return fmt.Errorf("%w: the source's bundle %d does not match the leaf hashes", ErrConflict, tileIndex)
 	}
 	bundle.restoreCompressed(slices.Clone(compressed))
 	// Recovery: replayTail stops at the damaged record, so no later entry is durable until the file is replaced.
-	err = s.runWrite(func() error { return errors.Join(s.closeTail(), s.writeUnsynced()) })
+	err = r.writer.runWrite(func() error { return errors.Join(r.writer.closeTail(), r.writer.writeUnsynced()) })
 	bundle.isCorrupt.Store(err != nil)
 	return err
 }
 
-// findUnsealedBundle returns nil unless tileIndex is a full tile of a segment that is not sealed.
-func (s *Store) findUnsealedBundle(tileIndex uint64) *memoryBundle {
-	segment, tile, err := s.locateTile(tileIndex)
-	if err != nil || tile >= len(segment.memory.bundles) {
-		return nil
-	}
-	return segment.memory.bundles[tile]
+// HasSegmentFile reports whether a segment has a local file.
+func (r *Repairer) HasSegmentFile(number uint64) bool {
+	return !durablefile.IsMissing(r.writer.directory.fs, r.segments.files.directory.join(formatSegmentName(number)))
 }
 
-func (m *memorySegment) getNextTileIndex() uint64 {
-	return m.number<<(m.height-TileHeight) + uint64(len(m.bundles))
+// ProbeSegment lists a sealed segment in CorruptSegments if it has neither a file nor an object.
+func (r *Repairer) ProbeSegment(ctx context.Context, number uint64) error {
+	err := fs.ErrNotExist
+	if !r.segments.files.evictUnlessDeleted(number) {
+		err = r.segments.files.readLocal(number, make([]byte, 1), 0)
+	}
+	if r.segments.files.archive != nil && errors.Is(err, fs.ErrNotExist) {
+		err = r.segments.files.describeArchiveError(number, r.segments.files.archive.Probe(ctx, formatSegmentName(number)))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return r.segments.files.reportMissing(number)
+	}
+	return err
 }
 
-// hashNextBundle completes the next tile with the entries of compressed, and returns its bundle.
-func (m *memorySegment) hashNextBundle(compressed []byte) (*memoryBundle, error) {
-	if m.isComplete() {
-		return nil, fmt.Errorf("%w: bundle %d is beyond segment %d", ErrOutOfRange, m.getNextTileIndex(), m.number)
+// RecheckArchivedSegment removes an archived segment from CorruptSegments if a new download is intact, because
+// only a response may have been damaged. It reports whether it has.
+func (r *Repairer) RecheckArchivedSegment(ctx context.Context, number uint64) bool {
+	isIntact := r.segments.isArchived(number) && r.ProbeSegment(ctx, number) == nil && r.segments.checkSegment(number) == nil
+	if isIntact {
+		r.segments.files.setCorrupt(number, false)
 	}
-	entries, err := DecodeBundle(compressed)
-	if err != nil {
-		return nil, fmt.Errorf("%w %d: %w", errInvalidBundle, m.getNextTileIndex(), err)
-	}
-	m.completeTile(compressed, HashEntries(entries))
-	return m.bundles[len(m.bundles)-1], nil
+	return isIntact
 }

@@ -52,21 +52,21 @@ func findReplacedPaths(options Options) []string {
 // entries there, so that the disk need not hold the log twice. Any other file may be the last copy of its entries.
 //
 // Recovery: the new file is durable first. A crash may leave the duplicate.
-func (s *Store) removeDuplicate(segment *memorySegment, replacedPath string) error {
-	if slices.Contains(s.files.listCorrupt(), segment.number) {
+func (w *logWriter) removeDuplicate(segment *memorySegment, replacedPath string) error {
+	if slices.Contains(w.segments.files.listCorrupt(), segment.number) {
 		return nil
 	}
-	replaced := newSegmentFiles(directory{s.directory.fs, replacedPath}, 1, nil)
-	root, err := readSegmentRoot(replaced.readLocal, segmentLayout{s.height}, segment.number)
+	replaced := newSegmentFiles(directory{w.directory.fs, replacedPath}, 1, nil)
+	root, err := readSegmentRoot(replaced.readLocal, segmentLayout{w.segments.height}, segment.number)
 	_ = replaced.close() // nothing was written
 	if isDuplicate := err == nil && root == segment.getRoot(); !isDuplicate {
 		return nil
 	}
-	if err := s.files.syncDirectory(); err != nil {
+	if err := w.segments.files.syncDirectory(); err != nil {
 		return err
 	}
 	if err := replaced.remove(segment.number); err != nil {
-		s.logger.Warn("cannot delete a duplicate segment", "directory", replacedPath, "error", err)
+		w.logger.Warn("cannot delete a duplicate segment", "directory", replacedPath, "error", err)
 	}
 	return nil
 }

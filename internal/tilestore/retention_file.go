@@ -38,7 +38,7 @@ type retentionRecord struct {
 	skipped     []uint64
 }
 
-// retentionFile is safe for concurrent use, but its writers hold Store.syncMutex.
+// retentionFile is safe for concurrent use, but its writers hold logWriter.syncMutex.
 type retentionFile struct {
 	directory directory
 	mutex     sync.Mutex
@@ -128,14 +128,14 @@ func (f *retentionFile) overwriteSlot(index uint64, slot []byte) error {
 }
 
 // GetPruningState returns the state of the last SavePruningState, which may precede Open.
-func (s *Store) GetPruningState() PruningState { return s.retention.get().pruning }
+func (s *Store) GetPruningState() PruningState { return s.segments.retention.get().pruning }
 
 // SavePruningState makes state durable. It needs no free space, and also works after a failed write.
 func (s *Store) SavePruningState(state PruningState) error {
-	return s.runReclaim(func() error {
-		record := s.retention.get()
+	return s.writer.runReclaim(func() error {
+		record := s.segments.retention.get()
 		record.pruning = state
-		return s.retention.write(record)
+		return s.segments.retention.write(record)
 	})
 }
 

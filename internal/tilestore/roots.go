@@ -48,18 +48,18 @@ func (r *rootsFile) write(roots []mtc.Hash) (err error) {
 
 // syncRoots makes the first count records durable. It overwrites them in place, which needs no free
 // space. The caller holds syncMutex.
-func (s *Store) syncRoots(count uint64) error {
-	r := s.roots
+func (w *logWriter) syncRoots(count uint64) error {
+	r := w.roots
 	if r.isDeleted() {
 		_ = r.close() // its contents no longer matter
-		r.syncedCount, count = 0, uint64(len(s.SegmentRoots()))
+		r.syncedCount, count = 0, uint64(len(w.segments.getRoots()))
 	}
 	if int(count) <= r.syncedCount {
 		return nil
 	}
 	// A failed fsync may have left the others only in the page cache.
-	r.validCount = min(int(count), max(r.syncedCount, int(s.MinimumIndex()>>s.height)))
-	if err := r.write(s.SegmentRoots()[:count]); err != nil {
+	r.validCount = min(int(count), max(r.syncedCount, int(w.segments.getMinimumIndex()>>w.segments.height)))
+	if err := r.write(w.segments.getRoots()[:count]); err != nil {
 		return err
 	}
 	if err := errors.Join(r.file.SyncData(), r.directory.sync()); err != nil {
@@ -96,24 +96,24 @@ func parseRootRecord(data []byte, number int) (mtc.Hash, bool) {
 
 // recoverRoots loads the roots of the sealed segments. A root whose record is missing or damaged
 // comes from the segment's header. The first segment with neither ends the sealed part of the log.
-func (s *Store) recoverRoots(prunedRoots []mtc.Hash) error {
-	data, err := s.directory.readFile(rootsName)
+func (w *logWriter) recoverRoots(prunedRoots []mtc.Hash) error {
+	data, err := w.directory.readFile(rootsName)
 	if err != nil {
 		return err
 	}
-	s.roots = &rootsFile{directory: s.directory, validCount: len(prunedRoots)}
+	w.roots = &rootsFile{directory: w.directory, validCount: len(prunedRoots)}
 	roots := prunedRoots
 	for {
 		root, ok := parseRootRecord(data, len(roots))
-		if ok && s.roots.validCount == len(roots) {
-			s.roots.validCount++
+		if ok && w.roots.validCount == len(roots) {
+			w.roots.validCount++
 		}
 		if !ok {
-			read := s.files.readLocal
+			read := w.segments.files.readLocal
 			if len(roots) < len(data)/rootRecordSize { // a segment without a record was never archived
-				read = s.files.readAt
+				read = w.segments.files.readAt
 			}
-			root, err = readSegmentRoot(read, segmentLayout{s.height}, uint64(len(roots)))
+			root, err = readSegmentRoot(read, segmentLayout{w.segments.height}, uint64(len(roots)))
 			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 				break
 			} else if err != nil {
@@ -122,17 +122,6 @@ func (s *Store) recoverRoots(prunedRoots []mtc.Hash) error {
 		}
 		roots = append(roots, root)
 	}
-	s.upper.appendLeaves(roots...)
-	s.sealedCount = uint64(len(roots))
-	s.size = s.sealedCount << s.height
-	s.setPrunedCount(uint64(len(prunedRoots)))
+	w.segments.resetToRoots(roots, uint64(len(prunedRoots)))
 	return nil
-}
-
-// SegmentRoots returns the root of each sealed segment, pruned ones included. The caller must not
-// modify the result.
-func (s *Store) SegmentRoots() []mtc.Hash {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.upper.levels[0][:s.sealedCount:s.sealedCount]
 }

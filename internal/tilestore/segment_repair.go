@@ -14,7 +14,7 @@ const repairSpillName = "repair" + temporarySuffix
 // SegmentRepair collects the bundles of a sealed segment from a source that need not be trusted. A store has
 // one at a time, whose methods must not be called concurrently.
 type SegmentRepair struct {
-	store     *Store
+	repairer  *Repairer
 	segment   *memorySegment
 	byteCount int64    // of all bundles
 	spill     vfs.File // nil while every bundle is in memory
@@ -22,19 +22,19 @@ type SegmentRepair struct {
 }
 
 // StartRepair returns an empty repair, which the caller closes.
-func (s *Store) StartRepair(number uint64) *SegmentRepair {
-	return &SegmentRepair{store: s, segment: newMemorySegment(number, s.height)}
+func (r *Repairer) StartRepair(number uint64) *SegmentRepair {
+	return &SegmentRepair{repairer: r, segment: newMemorySegment(number, r.segments.height)}
 }
 
 // AddBundle adds the segment's next full bundle, which is a gzip stream.
 func (r *SegmentRepair) AddBundle(compressed []byte) (err error) {
 	bundle, err := r.segment.hashNextBundle(compressed)
-	if r.byteCount += int64(len(compressed)); err != nil || r.byteCount <= r.store.residentBytes {
+	if r.byteCount += int64(len(compressed)); err != nil || r.byteCount <= r.repairer.writer.residentBytes {
 		return err
 	}
-	directory := r.store.directory
+	directory := r.repairer.writer.directory
 	if r.spill == nil {
-		if err := r.store.runReclaim(func() error { // After Close the path may be another store's.
+		if err := r.repairer.writer.runReclaim(func() error { // After Close the path may be another store's.
 			spill, err := directory.fs.Create(directory.join(repairSpillName), writeCategory)
 			if err == nil {
 				r.spill = spill
@@ -55,23 +55,23 @@ func (r *SegmentRepair) AddBundle(compressed []byte) (err error) {
 
 // Commit replaces the segment's file. Entries that do not hash to the segment's root give ErrConflict.
 func (r *SegmentRepair) Commit() error {
-	s, number := r.store, r.segment.number
-	roots := s.SegmentRoots()
+	segments, writer := r.repairer.segments, r.repairer.writer
+	number, roots := r.segment.number, segments.getRoots()
 	if number >= uint64(len(roots)) || !r.segment.isComplete() {
 		return fmt.Errorf("%w: %d bundles of segment %d, %d segments are sealed", ErrOutOfRange, len(r.segment.bundles), number, len(roots))
 	}
 	if root := r.segment.getRoot(); root != roots[number] {
 		return fmt.Errorf("%w: source gives segment %d the root %x, not %x", ErrConflict, number, root[:], roots[number][:])
 	}
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
+	writer.syncMutex.Lock()
+	defer writer.syncMutex.Unlock()
 	// Recovery: a crash leaves the damaged file or the new one.
-	return s.runWrite(func() error {
-		if err := s.files.write(r.segment); err != nil {
+	return writer.runWrite(func() error {
+		if err := segments.files.write(r.segment); err != nil {
 			return err
 		}
-		s.repairCount.Add(1)
-		return s.files.syncDirectory()
+		r.repairer.repairCount.Add(1)
+		return segments.files.syncDirectory()
 	})
 }
 
@@ -82,6 +82,6 @@ func (r *SegmentRepair) Close() error {
 	if r.spill == nil {
 		return nil
 	}
-	directory := r.store.directory
-	return errors.Join(r.spill.Close(), r.store.runReclaim(func() error { return directory.fs.Remove(directory.join(repairSpillName)) }))
+	directory := r.repairer.writer.directory
+	return errors.Join(r.spill.Close(), r.repairer.writer.runReclaim(func() error { return directory.fs.Remove(directory.join(repairSpillName)) }))
 }

@@ -27,7 +27,7 @@ func getSpillOptions(fs vfs.FS) Options {
 }
 
 func countResidentBundles(store *Store) (count int) {
-	for _, segment := range store.unsealed {
+	for _, segment := range store.segments.unsealed {
 		for _, bundle := range segment.bundles {
 			if bundle.raw != nil || bundle.compressed != nil {
 				count++
@@ -81,7 +81,7 @@ func TestCorruptSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 	log, fs := newReferenceLog(testSegmentSize+10), vfs.NewMem()
 	store := openStore(t, getSpillOptions(fs))
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 3*TileWidth), store.Sync()))
-	flipBit(t, fs, tailName, int(store.unsealed[0].bundles[1].spill.offset)+20)
+	flipBit(t, fs, tailName, int(store.segments.unsealed[0].bundles[1].spill.offset)+20)
 	testutil.RequireNoError(t, store.Recover())
 	if _, err := store.ReadBundle(1); err == nil {
 		t.Error("a damaged bundle was read")
@@ -90,13 +90,13 @@ func TestCorruptSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 		t.Errorf("size is %d after a restart, expected the entries before the damage", size)
 	}
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+10), store.Sync()))
-	if numbers := store.CorruptSegments(); !slices.Equal(numbers, []uint64{0}) {
+	if numbers := store.Repairer.CorruptSegments(); !slices.Equal(numbers, []uint64{0}) {
 		t.Errorf("the corrupt segments are %v, expected segment 0", numbers)
 	}
 	if _, err := store.ReadBundle(1); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("error is %v, expected ErrCorrupt", err)
 	}
-	testutil.RequireNoError(t, errors.Join(store.RepairSegment(0, log.readBundle), log.compare(store)))
+	testutil.RequireNoError(t, errors.Join(store.Repairer.RepairSegment(0, log.readBundle), log.compare(store)))
 }
 
 func TestCorruptSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) {
@@ -104,14 +104,14 @@ func TestCorruptSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) 
 	log, fs := newReferenceLog(2*testSegmentSize), vfs.NewMem()
 	store := openStore(t, getSpillOptions(fs))
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+3*TileWidth), store.Sync()))
-	flipBit(t, fs, tailName, int(store.unsealed[0].bundles[1].spill.offset)+20)
-	if _, err := store.ReadBundle(tileIndex); err == nil || !slices.Equal(store.CorruptBundles(), []uint64{tileIndex}) {
-		t.Fatalf("error is %v and the corrupt bundles are %v, expected bundle %d", err, store.CorruptBundles(), tileIndex)
+	flipBit(t, fs, tailName, int(store.segments.unsealed[0].bundles[1].spill.offset)+20)
+	if _, err := store.ReadBundle(tileIndex); err == nil || !slices.Equal(store.Repairer.CorruptBundles(), []uint64{tileIndex}) {
+		t.Fatalf("error is %v and the corrupt bundles are %v, expected bundle %d", err, store.Repairer.CorruptBundles(), tileIndex)
 	}
-	if err := store.RepairBundle(tileIndex, testutil.Must(log.readBundle(0))); !errors.Is(err, ErrConflict) {
+	if err := store.Repairer.RepairBundle(tileIndex, testutil.Must(log.readBundle(0))); !errors.Is(err, ErrConflict) {
 		t.Errorf("error is %v for the entries of another tile, expected ErrConflict", err)
 	}
-	testutil.RequireNoError(t, errors.Join(store.RepairBundle(tileIndex, testutil.Must(log.readBundle(tileIndex))), log.compare(store)))
+	testutil.RequireNoError(t, errors.Join(store.Repairer.RepairBundle(tileIndex, testutil.Must(log.readBundle(tileIndex))), log.compare(store)))
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, store.Size()+10), store.Sync()))
 	if size := openStore(t, getSpillOptions(fs)).Size(); size != store.Size() {
 		t.Errorf("size is %d after a restart, expected %d", size, store.Size())
@@ -158,20 +158,20 @@ func TestRepairAndArchivingKeepNoWholeSegmentInMemory(t *testing.T) {
 		testutil.RequireNoError(t, store.Append(store.Size(), entries, HashEntries(entries)))
 	}
 	testutil.RequireNoError(t, store.Sync())
-	path := store.files.directory.join(formatSegmentName(0))
+	path := store.segments.files.directory.join(formatSegmentName(0))
 	expected, baseline := testutil.Must(os.ReadFile(path)), measureLiveHeap()
 	checkHeap := func(operation string) {
 		if growth := measureLiveHeap() - baseline; growth > largeSegmentBytes/4 {
 			t.Errorf("%s holds %d bytes for a segment of %d", operation, growth, largeSegmentBytes)
 		}
 	}
-	testutil.RequireNoError(t, store.RepairSegment(0, func(tileIndex uint64) ([]byte, error) {
+	testutil.RequireNoError(t, store.Repairer.RepairSegment(0, func(tileIndex uint64) ([]byte, error) {
 		if (tileIndex+1)*TileWidth == store.SegmentSize() {
 			checkHeap("the repair")
 		}
 		return AppendGzipMember(nil, EncodeBundle(nil, generateLargeEntries(tileIndex))), nil
 	}))
-	if leftovers := testutil.Must(filepath.Glob(store.directory.join("*" + temporarySuffix))); len(leftovers) > 0 {
+	if leftovers := testutil.Must(filepath.Glob(store.writer.directory.join("*" + temporarySuffix))); len(leftovers) > 0 {
 		t.Errorf("the repair leaves %q", leftovers)
 	}
 	archive.beforePut = func() { checkHeap("the upload") }
@@ -186,12 +186,12 @@ func TestSegmentThatIsCorruptDuringItsUploadIsNotArchived(t *testing.T) {
 	options, archive := getTestOptions(fs), &observedArchive{memoryArchive: memoryArchive{objects: map[string][]byte{}}}
 	options.Archive = archive
 	store := createStore(t, options, newReferenceLog(testSegmentSize))
-	layout := segmentLayout{store.height}
+	layout := segmentLayout{store.segments.height}
 	archive.beforePut = func() {
 		flipBit(t, fs, segmentsDirectoryName+"/"+formatSegmentName(0), layout.locateTile(layout.tileCount())+20)
-		testutil.RequireNoError(t, store.files.evict(0)) // flipBit replaces the file.
+		testutil.RequireNoError(t, store.segments.files.evict(0)) // flipBit replaces the file.
 	}
-	if err := store.Offload(t.Context(), 0); !errors.Is(err, ErrCorrupt) || len(archive.objects) > 0 || len(store.CorruptSegments()) != 1 {
-		t.Errorf("error is %v with %d objects and the corrupt segments %v", err, len(archive.objects), store.CorruptSegments())
+	if err := store.Offload(t.Context(), 0); !errors.Is(err, ErrCorrupt) || len(archive.objects) > 0 || len(store.Repairer.CorruptSegments()) != 1 {
+		t.Errorf("error is %v with %d objects and the corrupt segments %v", err, len(archive.objects), store.Repairer.CorruptSegments())
 	}
 }

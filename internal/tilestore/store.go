@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,35 +58,15 @@ type Options struct {
 // running. Append changes only memory; Sync compresses and writes, and blocks neither Append nor
 // reads while it does.
 type Store struct {
-	directory directory
-	height    int // of a segment
-	files     *segmentFiles
-	retention retentionFile
-	logger    *slog.Logger
-	suffixes  suffixCache
+	Repairer Repairer
+	archiver archiver
+	writer   logWriter
+	segments segmentTable
+	suffixes suffixCache
 
+	// Lock order: appendMutex, writer.syncMutex, segments.mutex.
+	appendMutex      sync.Mutex
 	preservesSkipped func() bool
-	residentBytes    int64
-	replacedPaths    []string
-
-	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
-	appendMutex sync.Mutex
-
-	syncMutex sync.Mutex
-	roots     *rootsFile  // guarded by syncMutex
-	tail      *tailWriter // guarded by syncMutex; nil until the first Sync
-
-	mutex sync.RWMutex
-	// minimumIndex <= sealedCount<<height <= size. The first two are segment boundaries.
-	minimumIndex uint64
-	sealedCount  uint64 // segments that are durable as segment files, or pruned
-	size         uint64
-	unsealed     []*memorySegment // segments from sealedCount on; all but the last are complete
-	upper        hashTree         // its leaves are the roots of all complete segments
-	failure      error            // a failed write until Recover, or ErrClosed
-
-	repairCount   atomic.Uint64
-	unsyncedBytes atomic.Int64 // memory appended since the last Sync began
 }
 
 // Open opens the store in options.Directory, or creates an empty one.
@@ -101,112 +80,63 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open tile store %s: %w", options.Directory, err)
 	}
-	s := &Store{
-		directory: directory,
+	s := &Store{preservesSkipped: options.PreservesSkipped}
+	s.segments = segmentTable{
 		height:    manifest.segmentHeight,
 		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, DefaultOpenFileLimit), options.Archive),
 		retention: retentionFile{directory: directory},
-		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-
-		preservesSkipped: options.PreservesSkipped,
-		residentBytes:    cmp.Or(options.ResidentBytes, defaultResidentBytes),
-		replacedPaths:    findReplacedPaths(options),
 	}
-	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
-		err = errors.Join(s.replayTail(), s.loadRetention())
+	s.writer = logWriter{
+		segments:      &s.segments,
+		directory:     directory,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		residentBytes: cmp.Or(options.ResidentBytes, defaultResidentBytes),
+		replacedPaths: findReplacedPaths(options),
+	}
+	s.archiver = archiver{segments: &s.segments, writer: &s.writer}
+	s.Repairer = Repairer{segments: &s.segments, writer: &s.writer}
+	if err = s.writer.recoverRoots(manifest.prunedRoots); err == nil {
+		err = errors.Join(s.writer.replayTail(), s.archiver.loadRetention())
 	}
 	if err == nil && options.RecordsCorruption {
-		err = errors.Join(s.loadMarkers(), s.markMissingSegments())
-		s.files.hasMarkers = true
+		err = errors.Join(s.Repairer.loadMarkers(), s.segments.markMissingSegments())
+		s.segments.files.hasMarkers = true
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open tile store %s: %w", options.Directory, err), s.files.close())
+		return nil, errors.Join(fmt.Errorf("open tile store %s: %w", options.Directory, err), s.segments.files.close())
 	}
 	return s, nil
 }
 
 // Close releases the store's files. It does not call Sync.
-func (s *Store) Close() error {
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
-	s.setFailure(ErrClosed)
-	return errors.Join(s.closeTail(), s.roots.close(), s.files.close())
-}
+func (s *Store) Close() error { return s.writer.close() }
 
 // Size returns the number of appended entries, synchronized or not.
-func (s *Store) Size() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.size
-}
+func (s *Store) Size() uint64 { return s.segments.getSize() }
 
 // MinimumIndex returns the index of the first entry that is not pruned.
-func (s *Store) MinimumIndex() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.minimumIndex
-}
+func (s *Store) MinimumIndex() uint64 { return s.segments.getMinimumIndex() }
 
 // SegmentSize returns the number of entries in a complete segment.
-func (s *Store) SegmentSize() uint64 { return 1 << s.height }
+func (s *Store) SegmentSize() uint64 { return s.segments.getSegmentSize() }
 
 // Err returns the error that stopped the store from accepting writes, or nil.
-func (s *Store) Err() error {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.failure
-}
-
-// setFailure makes err the result of later writes: after a failed write or fsync the contents of
-// the file are unknown. The caller holds syncMutex.
-func (s *Store) setFailure(err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.failure = err
-}
-
-// segmentView gives access to one segment, wherever it is stored.
-type segmentView struct {
-	isSealed bool
-	sealed   sealedSegment   // if isSealed
-	memory   segmentSnapshot // otherwise
-}
-
-// locateSegment returns the segment that holds the entry at index.
-func (s *Store) locateSegment(index uint64) (segmentView, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if err := s.checkIndex(index); err != nil {
-		return segmentView{}, err
-	}
-	number := index >> s.height
-	if number < s.sealedCount {
-		return segmentView{isSealed: true, sealed: s.describeSealed(number)}, nil
-	}
-	return segmentView{memory: s.unsealed[number-s.sealedCount].takeSnapshot()}, nil
-}
-
-// getSealedRange returns the numbers of the sealed segments that are not pruned.
-func (s *Store) getSealedRange() (start, end uint64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.minimumIndex >> s.height, s.sealedCount
-}
-
-// checkIndex reports whether the entry at index is readable. The caller holds mutex.
-func (s *Store) checkIndex(index uint64) error {
-	if index >= s.size {
-		return fmt.Errorf("%w: index %d, size %d", ErrOutOfRange, index, s.size)
-	}
-	if index < s.minimumIndex {
-		return fmt.Errorf("%w: index %d, minimum index %d", ErrPruned, index, s.minimumIndex)
-	}
-	return nil
-}
-
-// describeSealed returns a reader of a complete segment's file. The caller holds mutex.
-func (s *Store) describeSealed(number uint64) sealedSegment {
-	return sealedSegment{files: s.files, layout: segmentLayout{s.height}, number: number, root: s.upper.levels[0][number]}
-}
+func (s *Store) Err() error { return s.writer.getFailure() }
 
 var _ mtc.HashReader = (*Store)(nil)
+
+// SegmentRoots returns the root of each sealed segment, pruned ones included. The caller must not
+// modify the result.
+func (s *Store) SegmentRoots() []mtc.Hash { return s.segments.getRoots() }
+
+// FirstLocalIndex returns the index from which no entry is pruned or archived.
+func (s *Store) FirstLocalIndex() uint64 { return s.segments.getFirstLocalIndex() }
+
+// Sync makes every entry that was appended before the call durable. It costs one fsync unless a
+// segment was completed. After an error every write fails until Recover or Open succeeds.
+func (s *Store) Sync() error { return s.writer.sync() }
+
+// Recover is Sync for a store whose write has failed, for example on a full disk. It relies on no
+// write that the failure may have affected: it writes the unsealed entries, which are in memory or
+// were synchronized before, to new files. On success the store accepts writes again and has lost nothing.
+func (s *Store) Recover() error { return s.writer.syncAfterFailure() }

@@ -71,8 +71,8 @@ func parseTailRecord(data []byte) (tailRecord, int) {
 }
 
 // replayTail appends the longest run of intact records that continues the sealed segments.
-func (s *Store) replayTail() error {
-	file, err := durablefile.OpenCorrupt(s.directory.fs, s.directory.join(tailName))
+func (w *logWriter) replayTail() error {
+	file, err := durablefile.OpenCorrupt(w.directory.fs, w.directory.join(tailName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -86,9 +86,9 @@ func (s *Store) replayTail() error {
 			return err
 		}
 		record, length := parseTailRecord(data)
-		if length == 0 || !s.replayRecord(record, offset) {
-			s.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, damaged or superseded",
-				"directory", s.directory.path, "size", s.size, "ignored_bytes", file.Size-offset)
+		if length == 0 || !w.replayRecord(record, offset) {
+			w.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, damaged or superseded",
+				"directory", w.directory.path, "size", w.segments.size, "ignored_bytes", file.Size-offset)
 			break
 		}
 	}
@@ -114,21 +114,21 @@ func readTailRecord(buffer []byte, source *bufio.Reader, remainingBytes int64) (
 }
 
 // replayRecord applies the record at offset if it continues the log.
-func (s *Store) replayRecord(record tailRecord, offset int64) bool {
-	count, width := len(record.leafHashes), s.size%TileWidth
-	if count == TileWidth && record.firstIndex == s.size-width && len(record.bundle) > 0 {
-		s.extendLog(func(m *memorySegment) {
+func (w *logWriter) replayRecord(record tailRecord, offset int64) bool {
+	count, width := len(record.leafHashes), w.segments.size%TileWidth
+	if count == TileWidth && record.firstIndex == w.segments.size-width && len(record.bundle) > 0 {
+		w.segments.extendLog(func(m *memorySegment) {
 			m.completeTile(bytes.Clone(record.bundle), record.leafHashes)
-			m.bundles[len(m.bundles)-1].moveTo(s.directory, offset+tileRecordPrefixSize, s.residentBytes)
+			m.bundles[len(m.bundles)-1].moveTo(w.directory, offset+tileRecordPrefixSize, w.residentBytes)
 		})
 		return true
 	}
-	if count == 0 || int(width)+count >= TileWidth || record.firstIndex != s.size {
+	if count == 0 || int(width)+count >= TileWidth || record.firstIndex != w.segments.size {
 		return false
 	}
 	entries, err := mtc.ParseBundle(record.bundle, count)
 	if err == nil {
-		s.extendLog(func(m *memorySegment) { m.appendEntries(entries, record.leafHashes) })
+		w.segments.extendLog(func(m *memorySegment) { m.appendEntries(entries, record.leafHashes) })
 	}
 	return err == nil
 }
@@ -149,15 +149,15 @@ type tailWriter struct {
 //
 // Recovery: a crash leaves the old tail file or the new one, and each holds every synchronized
 // entry that is not in a durable segment file.
-func (s *Store) replaceTail(segment segmentSnapshot) (*tailWriter, error) {
-	t := &tailWriter{directory: s.directory, residentBytes: s.residentBytes}
-	file, err := s.directory.replaceFile(tailName, func(w io.Writer) error { return t.writeRecords(w, segment) })
+func (w *logWriter) replaceTail(segment segmentSnapshot) (*tailWriter, error) {
+	t := &tailWriter{directory: w.directory, residentBytes: w.residentBytes}
+	file, err := w.directory.replaceFile(tailName, func(file io.Writer) error { return t.writeRecords(file, segment) })
 	if err != nil {
 		return nil, err
 	}
 	t.file = file
 	t.moveBundles(segment)
-	return t, s.directory.sync()
+	return t, w.directory.sync()
 }
 
 // appendRecords makes the entries of segment durable.
@@ -220,9 +220,9 @@ func (t *tailWriter) writeBuffer(w io.Writer) error {
 }
 
 // closeTail makes the next Sync start a new tail file. The caller holds syncMutex.
-func (s *Store) closeTail() error {
-	tail := s.tail
-	if s.tail = nil; tail == nil {
+func (w *logWriter) closeTail() error {
+	tail := w.tail
+	if w.tail = nil; tail == nil {
 		return nil
 	}
 	return tail.file.Close()

@@ -31,9 +31,9 @@ func (s *Store) truncateFiles(size uint64) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	number := size >> s.height
-	last := newMemorySegment(number, s.height)
-	for start := number << s.height; start < size; start += TileWidth {
+	number := size >> s.segments.height
+	last := newMemorySegment(number, s.segments.height)
+	for start := number << s.segments.height; start < size; start += TileWidth {
 		entries, err := s.ReadEntries(start, min(start+TileWidth, size))
 		if err != nil {
 			return err
@@ -41,24 +41,24 @@ func (s *Store) truncateFiles(size uint64) error {
 		last.appendEntries(entries, HashEntries(entries))
 	}
 	// Open ignores this tail file for as long as the segment with its first index is sealed.
-	tail, err := s.replaceTail(last.takeSnapshot())
+	tail, err := s.writer.replaceTail(last.takeSnapshot())
 	if tail != nil {
 		err = errors.Join(err, tail.file.Close())
 	}
 	if err != nil {
 		return err
 	}
-	roots, err := s.directory.readFile(rootsName)
+	roots, err := s.writer.directory.readFile(rootsName)
 	if err != nil {
 		return err
 	}
-	if err := s.directory.writeFile(rootsName, roots[:min(uint64(len(roots)), number*rootRecordSize)]); err != nil {
+	if err := s.writer.directory.writeFile(rootsName, roots[:min(uint64(len(roots)), number*rootRecordSize)]); err != nil {
 		return err
 	}
-	local, err := s.files.list()
+	local, err := s.segments.files.list()
 	for _, removed := range slices.Backward(local) {
 		if err == nil && removed >= number {
-			err = errors.Join(s.files.remove(removed), s.files.syncDirectory())
+			err = errors.Join(s.segments.files.remove(removed), s.segments.files.syncDirectory())
 		}
 	}
 	return err

@@ -17,7 +17,7 @@ type offloadInput struct{ sealedSize, publishedSegment, landmarkSegment, repairC
 
 // offloadSegments leaves on the disk what the node reads when it starts and when it extends its checkpoint or landmarks.
 func (m *logMaintainer) offloadSegments(ctx context.Context) error {
-	input := offloadInput{m.getSealedSize(), m.PublishedSize / m.Store.SegmentSize(), m.LandmarkSize / m.Store.SegmentSize(), m.Store.RepairCount()}
+	input := offloadInput{m.getSealedSize(), m.PublishedSize / m.Store.SegmentSize(), m.LandmarkSize / m.Store.SegmentSize(), m.Store.Repairer.RepairCount()}
 	if !m.policy.HasArchive || input == m.offloaded {
 		return nil
 	}
@@ -39,12 +39,12 @@ func (m *logMaintainer) offloadSegments(ctx context.Context) error {
 // are archived oldest first, so the search ends at the newest object that exists.
 func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
 	start := m.Store.MinimumIndex() / m.Store.SegmentSize()
-	for ; start < m.unprobedEnd && len(m.Store.CorruptSegments()) < maxProbedCorruption; m.unprobedEnd-- {
+	for ; start < m.unprobedEnd && len(m.Store.Repairer.CorruptSegments()) < maxProbedCorruption; m.unprobedEnd-- {
 		number := m.unprobedEnd - 1
-		if m.Store.HasSegmentFile(number) {
+		if m.Store.Repairer.HasSegmentFile(number) {
 			continue
 		}
-		err := m.Store.ProbeSegment(ctx, number)
+		err := m.Store.Repairer.ProbeSegment(ctx, number)
 		if err == nil {
 			m.unprobedEnd = 0
 		}
@@ -61,12 +61,12 @@ func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
 func (m *logMaintainer) probeArchive(ctx context.Context, now time.Time) error {
 	start, end := m.Store.MinimumIndex()/m.Store.SegmentSize(), m.Store.FirstLocalIndex()/m.Store.SegmentSize()
 	isDue := now.Sub(m.lastProbe).Abs() >= scrubInterval
-	for ; start < end && (isDue || m.isLossSuspected && len(m.Store.CorruptSegments()) < maxProbedCorruption); isDue = false {
+	for ; start < end && (isDue || m.isLossSuspected && len(m.Store.Repairer.CorruptSegments()) < maxProbedCorruption); isDue = false {
 		m.lastProbe = now
 		m.probeCursor++
 		number := start + m.probeCursor%(end-start)
-		wasListed := slices.Contains(m.Store.CorruptSegments(), number)
-		err := m.Store.ProbeSegment(ctx, number)
+		wasListed := slices.Contains(m.Store.Repairer.CorruptSegments(), number)
+		err := m.Store.Repairer.ProbeSegment(ctx, number)
 		if m.isLossSuspected = errors.Is(err, tilestore.ErrCorrupt) && !wasListed; !errors.Is(err, tilestore.ErrCorrupt) {
 			return err
 		}

@@ -67,8 +67,8 @@ func TestLostObjectsAreFoundWithoutAClientAndReplaced(t *testing.T) {
 	maintainer := newMaintainer(Policy{HasArchive: true})
 	testutil.RequireNoError(t, errors.Join(maintainer.maintainLog(t.Context(), log, getTime(0)), archive.RemoveBefore(t.Context(), "z")))
 	now := getTime(0).Add(scrubInterval)
-	if err := maintainer.maintainLog(t.Context(), log, now); !slices.Equal(log.Store.CorruptSegments(), []uint64{0, 1, 2, 3}) {
-		t.Fatalf("corrupt segments are %v, error %v", log.Store.CorruptSegments(), err)
+	if err := maintainer.maintainLog(t.Context(), log, now); !slices.Equal(log.Store.Repairer.CorruptSegments(), []uint64{0, 1, 2, 3}) {
+		t.Fatalf("corrupt segments are %v, error %v", log.Store.Repairer.CorruptSegments(), err)
 	}
 	log.SourceURLs = []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)}
 	testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, now))

@@ -40,7 +40,7 @@ func TestOneScrubFindsAllDeletedSegments(t *testing.T) {
 		deleteSegments(t, options.FS, deleted)
 		testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, getTime(0))) // Offload precedes the scrub.
 		err := maintainer.maintainLog(t.Context(), log, getTime(0).Add(scrubInterval))
-		if numbers := log.Store.CorruptSegments(); !slices.Equal(numbers, deleted) {
+		if numbers := log.Store.Repairer.CorruptSegments(); !slices.Equal(numbers, deleted) {
 			t.Errorf("archive %v: corrupt segments are %v, expected %v; error %v", archive != nil, numbers, deleted, err)
 		}
 	}
@@ -56,12 +56,12 @@ func TestSegmentsDeletedBeforeTheStartAreFoundOnceTheArchiveResponds(t *testing.
 		testutil.RequireNoError(t, options.FS.Remove(storetest.Directory+"/retention"))
 		endOutage := archive.StartOutage(false)
 		log, maintainer := Log{Store: storetest.Create(t, options, nil)}, newMaintainer(Policy{HasArchive: true, LocalBytes: 1 << 30})
-		if err := maintainer.maintainLog(t.Context(), log, getTime(0)); !errors.Is(err, tilestore.ErrArchiveUnavailable) || len(log.Store.CorruptSegments()) > 0 {
-			t.Errorf("corrupt segments are %v during the outage, expected none; error %v", log.Store.CorruptSegments(), err)
+		if err := maintainer.maintainLog(t.Context(), log, getTime(0)); !errors.Is(err, tilestore.ErrArchiveUnavailable) || len(log.Store.Repairer.CorruptSegments()) > 0 {
+			t.Errorf("corrupt segments are %v during the outage, expected none; error %v", log.Store.Repairer.CorruptSegments(), err)
 		}
 		endOutage()
 		testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, getTime(0)))
-		if numbers := log.Store.CorruptSegments(); !slices.Equal(numbers, deleted) {
+		if numbers := log.Store.Repairer.CorruptSegments(); !slices.Equal(numbers, deleted) {
 			t.Errorf("corrupt segments are %v, expected %v", numbers, deleted)
 		}
 		requestCount := archive.CountRequests()

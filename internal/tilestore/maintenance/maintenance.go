@@ -202,7 +202,7 @@ func (m *Maintainer) runPasses(ctx context.Context, clock eventloop.Clock, listL
 				delay = retryDelay
 			}
 			m.minimumIndex.WithLabelValues(log.Origin).Set(float64(log.Store.MinimumIndex()))
-			m.corruptSegments.WithLabelValues(log.Origin).Set(float64(len(log.Store.CorruptSegments())))
+			m.corruptSegments.WithLabelValues(log.Origin).Set(float64(len(log.Store.Repairer.CorruptSegments())))
 		}
 		if timeutil.Sleep(ctx, delay) != nil {
 			return
@@ -252,7 +252,7 @@ func (m *logMaintainer) scrubSegment(now time.Time) error {
 	}
 	m.scrubCursor++
 	size := m.Store.SegmentSize()
-	return errors.Join(m.Store.FindDeletedSegments(), m.Store.CheckSegment(start/size+m.scrubCursor%((end-start)/size)))
+	return errors.Join(m.Store.Repairer.FindDeletedSegments(), m.Store.CheckSegment(start/size+m.scrubCursor%((end-start)/size)))
 }
 
 // claimScrub reports true once in each scrubInterval, at scrubPhase.

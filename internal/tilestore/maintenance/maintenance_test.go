@@ -64,8 +64,8 @@ func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
 			state.lastScrub = now // A scrub starts at a random segment, and rightly reports the missing one.
 		}
 		err := maintainer.maintainLog(t.Context(), log, now)
-		if err != nil || log.Store.MinimumIndex() != uint64(step.prunedCount*segmentSize) || len(log.Store.CorruptSegments()) != step.corruptCount {
-			t.Errorf("day %d: minimum index %d, corrupt segments %v, error %v", step.dayNumber, log.Store.MinimumIndex(), log.Store.CorruptSegments(), err)
+		if err != nil || log.Store.MinimumIndex() != uint64(step.prunedCount*segmentSize) || len(log.Store.Repairer.CorruptSegments()) != step.corruptCount {
+			t.Errorf("day %d: minimum index %d, corrupt segments %v, error %v", step.dayNumber, log.Store.MinimumIndex(), log.Store.Repairer.CorruptSegments(), err)
 		}
 	}
 }
@@ -77,8 +77,8 @@ func TestFailedScrubDoesNotDelayPruning(t *testing.T) {
 	}
 	maintainer.logs[log.Origin].scrubCursor = 0 // Segment 1 is next.
 	err := maintainer.maintainLog(t.Context(), log, getTime(63))
-	if !errors.Is(err, tilestore.ErrCorrupt) || log.Store.MinimumIndex() != 3*segmentSize || len(log.Store.CorruptSegments()) != 0 {
-		t.Errorf("minimum index %d, corrupt segments %v, error %v", log.Store.MinimumIndex(), log.Store.CorruptSegments(), err)
+	if !errors.Is(err, tilestore.ErrCorrupt) || log.Store.MinimumIndex() != 3*segmentSize || len(log.Store.Repairer.CorruptSegments()) != 0 {
+		t.Errorf("minimum index %d, corrupt segments %v, error %v", log.Store.MinimumIndex(), log.Store.Repairer.CorruptSegments(), err)
 	}
 }
 
@@ -220,8 +220,8 @@ func TestScrubFindsCorruptionAndRepairSkipsBadSources(t *testing.T) {
 		_ = maintainer.maintainLog(t.Context(), log, now)
 		now = now.Add(scrubInterval)
 	}
-	if maintainer.maintainLog(t.Context(), log, now) == nil || !slices.Equal(log.Store.CorruptSegments(), []uint64{1}) {
-		t.Fatalf("corrupt segments are %v without an intact source", log.Store.CorruptSegments())
+	if maintainer.maintainLog(t.Context(), log, now) == nil || !slices.Equal(log.Store.Repairer.CorruptSegments(), []uint64{1}) {
+		t.Fatalf("corrupt segments are %v without an intact source", log.Store.Repairer.CorruptSegments())
 	}
 	log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer))
 	if err := maintainer.maintainLog(t.Context(), log, now); err != nil {

@@ -32,7 +32,7 @@ func TestIntactObjectNeedsNoSourceAfterCorruptResponses(t *testing.T) {
 		for range lostRetryPassCount {
 			_ = maintainer.maintainLog(t.Context(), log, getTime(0)) // Each repair fails.
 		}
-		if numbers := log.Store.CorruptSegments(); len(numbers) != int(archive.mask) {
+		if numbers := log.Store.Repairer.CorruptSegments(); len(numbers) != int(archive.mask) {
 			t.Errorf("mask %d: the corrupt segments are %v", archive.mask, numbers)
 		}
 	}

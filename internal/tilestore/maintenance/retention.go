@@ -61,7 +61,7 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 		return nil
 	}
 	index, err := m.findMinimumIndex(ctx, now, min(m.PublishedSize, m.Store.Size()))
-	if len(m.Store.CorruptSegments()) > 0 {
+	if len(m.Store.Repairer.CorruptSegments()) > 0 {
 		archivedIndex, archiveErr := m.Store.FindArchivedMinimum()
 		index, err = max(index, archivedIndex), errors.Join(err, archiveErr)
 	}

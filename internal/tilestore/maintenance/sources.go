@@ -115,7 +115,7 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 	if m.lostPassCount >= lostRetryPassCount {
 		m.lostPassCount, skippedCount, m.recheckedSegments = 0, 0, nil
 	}
-	for _, number := range slices.Backward(m.Store.CorruptSegments()) {
+	for _, number := range slices.Backward(m.Store.Repairer.CorruptSegments()) {
 		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || number < skippedCount || ctx.Err() != nil {
 			break
 		}
@@ -128,12 +128,12 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 		// Readers publish a segment only after its round, which may need this mirror. One failure ends such attempts for the pass.
 		isUnpublished := errors.Is(err, errSourceBehind) && !isPrunedByCA && number >= m.lostCount
 		if isUnpublished && firstErr == nil && m.repairFromUpload(ctx, number, m.Store.SegmentSize(), func(from tilestore.BundleSource) error {
-			return m.Store.RepairSegment(number, from)
+			return m.Store.Repairer.RepairSegment(number, from)
 		}) {
 			continue
 		}
 		if err != nil && !slices.Contains(m.recheckedSegments, number) {
-			if m.Store.RecheckArchivedSegment(ctx, number) {
+			if m.Store.Repairer.RecheckArchivedSegment(ctx, number) {
 				continue
 			}
 			m.recheckedSegments = append(m.recheckedSegments, number)
@@ -163,7 +163,7 @@ func (m *logMaintainer) repairFromUpload(ctx context.Context, number, entryCount
 // ones. RepairSegment then compares them with the store's own root.
 func (m *logMaintainer) repairSegment(ctx context.Context, number uint64, from source) error {
 	buffer := new([]byte)
-	return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return from.fetchBundle(ctx, tileIndex, buffer) })
+	return m.Store.Repairer.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return from.fetchBundle(ctx, tileIndex, buffer) })
 }
 
 // fetchBundle returns an authenticated bundle in its stored form.
@@ -174,7 +174,7 @@ func (s source) fetchBundle(ctx context.Context, tileIndex uint64, buffer *[]byt
 
 // repairBundles replaces the bundles that the tail file has lost.
 func (m *logMaintainer) repairBundles(ctx context.Context) (firstErr error) {
-	for _, tileIndex := range m.Store.CorruptBundles() {
+	for _, tileIndex := range m.Store.Repairer.CorruptBundles() {
 		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || ctx.Err() != nil {
 			break
 		}
@@ -183,7 +183,7 @@ func (m *logMaintainer) repairBundles(ctx context.Context) (firstErr error) {
 			if err != nil {
 				return err
 			}
-			return m.Store.RepairBundle(tileIndex, compressed)
+			return m.Store.Repairer.RepairBundle(tileIndex, compressed)
 		}
 		err := m.tryRepairSources(ctx, fmt.Sprintf("repair bundle %d", tileIndex), (tileIndex+1)*tilestore.TileWidth, func(from source) error {
 			return repair(func(uint64) ([]byte, error) { return from.fetchBundle(ctx, tileIndex, new([]byte)) })

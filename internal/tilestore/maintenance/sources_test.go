@@ -74,7 +74,7 @@ func TestMirrorWithoutPeersRepairsUnpublishedSegmentsFromUploads(t *testing.T) {
 	for _, name := range []string{"0000000000000.seg", "0000000000001.seg"} {
 		testutil.RequireNoError(t, fs.Remove(mirror.GetStoreDirectory(fs, "/", log.Origin)+"/segments/"+name))
 	}
-	testutil.RequireNoError(t, current.Store.FindDeletedSegments())
+	testutil.RequireNoError(t, current.Store.Repairer.FindDeletedSegments())
 	cluster.Seal(size + 1)
 	maintained := Log{
 		Origin: log.Origin, Verifier: log.Signer.Verifier(), Store: current.Store, Mirror: current,

@@ -149,7 +149,7 @@ func testStore(t *testing.T, server *s3test.Server) {
 	if _, err := store.ReadEntries(0, store.Size()); !errors.Is(err, tilestore.ErrCorrupt) {
 		t.Fatalf("error is %v after an object was damaged, expected ErrCorrupt", err)
 	}
-	testutil.RequireNoError(t, store.RepairSegment(3, storetest.Create(t, tilestore.Options{}, entries).ReadBundle))
+	testutil.RequireNoError(t, store.Repairer.RepairSegment(3, storetest.Create(t, tilestore.Options{}, entries).ReadBundle))
 	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	storetest.RequireEntries(t, store, entries)
 
