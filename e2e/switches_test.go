@@ -85,7 +85,7 @@ func TestNoSwitchSkipsACheck(t *testing.T) {
 		"internal/config Development":           "it permits a generated log and private validation settings",
 		"internal/devcluster Development":       "mtca dev sets it",
 		"internal/provision Development":        "a new shard gets orders at once",
-		"internal/node Development":             "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
+		"internal/node/roles Development":       "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
 		"internal/raftgroup/statedb DisableWAL": "the state database is rebuilt from the synchronized Raft log",
 		"internal/raftgroup/statedb NoSync":     "the same",
 		"internal/tlsclient InsecureSkipVerify": "the key authorization is the proof, not the subscriber's certificate",

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"heliotrope.example/mtca/internal/node"
+	"heliotrope.example/mtca/internal/node/storagecheck"
 )
 
 type checkStorageCommand struct {
@@ -28,7 +28,7 @@ Example:
 
 func (c *checkStorageCommand) Run(ctx context.Context) error {
 	progress := rate.Sometimes{Interval: 5 * time.Second}
-	report, err := node.CheckStorage(ctx, c.Config, func(log node.LogReport, entryCount uint64) {
+	report, err := storagecheck.Run(ctx, c.Config, func(log storagecheck.LogReport, entryCount uint64) {
 		progress.Do(func() {
 			fmt.Fprintf(os.Stderr, "%s: checked %d of %d entries\n", log.Origin, entryCount, log.Size-log.MinimumIndex)
 		})
@@ -47,7 +47,7 @@ func (c *checkStorageCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func printStorageReport(report *node.StorageReport) {
+func printStorageReport(report *storagecheck.Report) {
 	for _, log := range report.Logs {
 		fmt.Printf("%s: entries [%d, %d), root %v\n", log.Origin, log.MinimumIndex, log.Size, log.Root)
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node"
+	"heliotrope.example/mtca/internal/node/offline"
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
@@ -33,7 +33,7 @@ func describeInitialLog(directory string) (config.InitialLog, error) {
 func seedLogs(endpoints *Endpoints, directory string) error {
 	for _, member := range endpoints.Nodes {
 		if member.Role.StoresLog() {
-			if err := node.SeedLog(member.ConfigFile, directory); err != nil {
+			if err := offline.SeedLog(member.ConfigFile, directory); err != nil {
 				return fmt.Errorf("linking --initial-log into %s, which must be on the same file system: %w", member.Name, err)
 			}
 		}

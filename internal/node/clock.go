@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"crypto/x509"
 	"errors"
 	"hash/fnv"
 	"net/url"
@@ -36,9 +35,10 @@ func (n *node) startClock() {
 	var confirmed *clock.Clock
 	n.loop.Run(func() {
 		confirmed = clock.Start(settings)
-		n.loop.Clock, n.membership.getTime = confirmed, confirmed.Now // before the first comparison opens connections
+		n.loop.Clock = confirmed
+		n.network.Membership.SetClock(confirmed.Now) // before the first comparison opens connections
 	})
-	confirmed.Serve(n.mux)
+	confirmed.Serve(n.network.Mux)
 
 	labels := prometheus.Labels{"node": n.config.Name}
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
@@ -46,19 +46,10 @@ func (n *node) startClock() {
 	}, func() float64 { return confirmed.Offset().Seconds() })
 }
 
-// waitForClock returns once the peers have judged the clock, or after a timeout. Until then the clients of a starting
-// frontend wait in the listen queue, which takes less time than a refusal and its Retry-After.
-func (n *node) waitForClock() {
-	const timeout, pollInterval = 3 * time.Second, 2 * time.Millisecond
-	for startTime := time.Now(); errors.Is(n.loop.CheckClock(), clock.ErrUnconfirmed) && time.Since(startTime) < timeout; {
-		time.Sleep(pollInterval)
-	}
-}
-
 // reportClock tells the role whether the clock is right. It runs on the loop.
 func (n *node) reportClock() {
-	if started := n.role.Load(); started != nil && started.reportClock != nil {
-		started.reportClock(n.loop.CheckClock())
+	if started := n.role.Load(); started != nil && started.ReportClock != nil {
+		started.ReportClock(n.loop.CheckClock())
 	}
 }
 
@@ -70,19 +61,10 @@ func (n *node) applyClockStatus(status *nodeapi.RoleStatus) {
 	}
 }
 
-// selectValidationTime returns the time at which a node with the certificate own checks certificates. A time before own
-// was issued is wrong, and would keep the node from the peers that can tell it so.
-func selectValidationTime(now time.Time, own *x509.Certificate) time.Time {
-	if now.Before(own.NotBefore) {
-		return own.NotBefore.Add(own.NotAfter.Sub(own.NotBefore) / 2)
-	}
-	return now
-}
-
 // listClockPeers returns at most 6 nodes and 5 for each active CA, however large the cluster is: the sequencers, without which nothing is
 // issued, the node's own group, and one node of each other role.
 func (n *node) listClockPeers() (peers []clock.Peer) {
-	cluster := n.currentConfig.Load().Cluster
+	cluster := n.live.Current().Cluster
 	members := cluster.ListRole(config.RoleSequencer)
 	if n.config.Role == config.RoleShard {
 		members = append(members, cluster.ListShardReplicas(n.config.Member.ShardIndex)...)
@@ -102,7 +84,7 @@ func (n *node) listClockPeers() (peers []clock.Peer) {
 	}
 	for _, member := range members {
 		if member.Name != n.config.Name {
-			peers = append(peers, clock.Peer{Name: member.Name, Host: strings.ToLower(member.GetHost()), Read: clock.NewReader(n.getCaller(member))})
+			peers = append(peers, clock.Peer{Name: member.Name, Host: strings.ToLower(member.GetHost()), Read: clock.NewReader(n.network.GetCaller(member))})
 		}
 	}
 	return peers

@@ -1,13 +1,12 @@
 package node
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/node/roles"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -31,18 +30,17 @@ func TestEachOfSeveralMirroredCAsHasOneClockVote(t *testing.T) {
 	}
 }
 
-// The first comparison opens connections, whose authorization calls getTime. The race detector makes this test exact.
+// The first comparison opens connections, whose authorization reads the clock. The race detector makes this test exact.
 func TestPeerAuthorizationHasTheClockBeforeTheFirstComparison(t *testing.T) {
 	directory := t.TempDir()
 	testutil.Must(provision.Create(testutil.Must(config.LoadCluster("../../deploy/cluster.toml")), directory))
-	n := testutil.Must(newNode(filepath.Join(directory, "mirror-1", provision.NodeFile)))
-	n.config.Mirror.CAs, n.loop = nil, eventloop.New() // Without CAs it calls no peer.
-	defer n.loop.Stop()
-	n.membership.getTime = func() time.Time { return time.Time{} }
+	n := loadNode(t, directory, "mirror-1")
+	n.config.Mirror.CAs = nil // Without CAs it calls no peer.
+	n.network.Membership.SetClock(func() time.Time { return time.Time{} })
 	readings := make(chan time.Time, 8)
-	n.role.Store(&role{reportClock: func(error) { readings <- n.membership.getTime() }})
+	n.role.Store(&roles.Role{ReportClock: func(error) { readings <- n.network.Membership.Now() }})
 	n.startClock()
 	if (<-readings).IsZero() {
-		t.Error("the first comparison precedes the assignment of membership.getTime")
+		t.Error("the first comparison precedes SetClock")
 	}
 }

@@ -15,7 +15,7 @@ const caExpiryNotice = 365 * 24 * time.Hour
 // applyExpiryStatus reports expired certificates. The node stays ready, because a proxy may not verify its public one.
 func (n *node) applyExpiryStatus(status *nodeapi.RoleStatus) {
 	now, isFrontend := time.Now(), n.config.Role == config.RoleFrontend
-	if certificate := n.currentKeys.Load().publicCertificate; certificate != nil && now.After(certificate.Leaf.NotAfter) {
+	if certificate := n.live.CurrentKeys().PublicCertificate; certificate != nil && now.After(certificate.Leaf.NotAfter) {
 		if text := "files.public_certificate expired at " + certificate.Leaf.NotAfter.Format(time.RFC3339); isFrontend {
 			status.Outage = cmp.Or(status.Outage, text)
 		} else {
@@ -26,8 +26,8 @@ func (n *node) applyExpiryStatus(status *nodeapi.RoleStatus) {
 		return
 	}
 	var expiries []time.Time
-	for _, ca := range n.currentConfig.Load().Cluster.ListActiveCAs() {
-		if trusted := n.currentKeys.Load().policy.FindCA(ca.ID.TrustAnchorID); trusted != nil { // A reload stores the two in turn.
+	for _, ca := range n.live.Current().Cluster.ListActiveCAs() {
+		if trusted := n.live.CurrentKeys().Policy.FindCA(ca.ID.TrustAnchorID); trusted != nil { // A reload stores the two in turn.
 			expiries = append(expiries, trusted.CA().NotAfter)
 		}
 	}

@@ -34,17 +34,17 @@ func (n *node) registerMetrics() {
 		registerFlag("mtca_node_wal_archive_incomplete", "1 while the node leads a group that runs without its WAL archive.",
 			func(s nodeapi.Status) bool { return s.HasIncompleteArchive() })
 	}
-	if n.keys.signingKey != nil {
+	if n.keys.SigningKey != nil {
 		register("mtca_node_token_failing", "1 while the PKCS #11 token with the node's key does not sign.",
-			func() float64 { return convertToGauge(n.describeTokenFailure() != "") })
+			func() float64 { return convertToGauge(n.keys.DescribeTokenFailure() != "") })
 	}
-	if n.keys.internalCertificate != nil || n.keys.publicCertificate != nil {
+	if n.keys.InternalCertificate != nil || n.keys.PublicCertificate != nil {
 		register("mtca_node_tls_expiry_timestamp_seconds", "Earliest expiry of the node's TLS certificates.",
-			func() float64 { return float64(n.currentKeys.Load().getEarliestExpiry().Unix()) })
+			func() float64 { return float64(n.live.CurrentKeys().GetEarliestExpiry().Unix()) })
 	}
 	// A scrape calls every node, so only the sequencer's few replicas report. Without them nothing is issued.
 	if n.config.Role == config.RoleSequencer {
-		n.registry.MustRegister(&healthCollector{node: n})
+		n.registry.MustRegister(&healthCollector{collectStatuses: n.collectClusterStatus})
 	}
 }
 
@@ -56,8 +56,8 @@ var (
 
 // healthCollector assesses the cluster at each scrape.
 type healthCollector struct {
-	node        *node
-	assessments singleflight.Group // Concurrent scrapes share one round of calls.
+	collectStatuses func() []nodeapi.Status
+	assessments     singleflight.Group // Concurrent scrapes share one round of calls.
 }
 
 // Describe implements prometheus.Collector.
@@ -69,7 +69,7 @@ func (c *healthCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c *healthCollector) Collect(metrics chan<- prometheus.Metric) {
-	result, _, _ := c.assessments.Do("", func() (any, error) { return nodeapi.AssessHealth(c.node.collectClusterStatus()), nil })
+	result, _, _ := c.assessments.Do("", func() (any, error) { return nodeapi.AssessHealth(c.collectStatuses()), nil })
 	health := result.(*nodeapi.Health)
 	send := func(description *prometheus.Desc, value bool) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, convertToGauge(value))

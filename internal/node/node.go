@@ -1,5 +1,3 @@
-// Package node runs one process of a cluster. It prepares what all roles share (keys, listeners, the data directory,
-// RPC, status and signals) and wires the configured role to it.
 package node
 
 import (
@@ -7,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
 	"os"
 	"os/signal"
 	"runtime"
@@ -20,67 +16,50 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/socketloop"
+	"heliotrope.example/mtca/internal/node/datadir"
+	"heliotrope.example/mtca/internal/node/listeners"
+	"heliotrope.example/mtca/internal/node/liveconfig"
+	"heliotrope.example/mtca/internal/node/peers"
+	"heliotrope.example/mtca/internal/node/roles"
+	"heliotrope.example/mtca/internal/node/stores"
 	"heliotrope.example/mtca/internal/telemetry"
 	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/internal/useragent"
-	"heliotrope.example/mtca/internal/walarchive"
 )
 
-// drainTimeout exceeds the longest time for which a frontend holds a request.
+// drainTimeout exceeds the longest time for which a frontend delays a response.
 const drainTimeout = 8 * time.Second
 
-// node is what a role starts from.
+// node connects the parts of a process.
 type node struct {
-	config   *config.Node // as read at start; config.DataDirectory exists and is locked
-	keys     *keys        // as read at start
-	archives archives
-	// walArchive is nil unless the node is a replica whose group has one.
-	walArchive *walarchive.Archive
-	logger     *slog.Logger
-	registry   *prometheus.Registry
-	loop       *eventloop.Runner
-	probe      *tuning.Probe
-	mux        *rpc.Mux
-	admin      *admin.Server
-	recorder   *audit.Recorder // set by run
-	statusMux  *http.ServeMux
-	// publicListener is nil if the role has none. It does no TLS: see newPublicTLSConfig and servePublic.
-	publicListener net.Listener
-	uploadListener net.Listener // nil without listen.uploads
+	// These are set by newNode, which writes nothing. config and keys are the initial versions of live.
+	config   *config.Node
+	keys     *liveconfig.Keys
+	live     *liveconfig.Store
+	logs     *stores.Logs
+	network  *peers.Network
+	admin    *admin.Server
+	audit    *auditTrail
+	logger   *slog.Logger
+	registry *prometheus.Registry
 
-	configPath       string
-	logLevel         slog.LevelVar
-	statusListener   net.Listener
-	internalListener net.Listener
-	internalServer   *rpc.Server
-	shutDownPublic   func(context.Context) error // set by servePublic and serveReadOnly
-	peers            peerSet
-	sequencers       atomic.Pointer[sequencerCallers] // set by getSequencerCallers
-	membership       membership
-	failures         chan error
-	stopMaintenance  func() // set by startMaintenance
-	ownerCorruption  error  // set by handleCorruptOwner
+	// These are set in this order by Serve and run, before the role starts.
+	listeners *listeners.Set
+	directory *datadir.Directory
+	loop      *eventloop.Runner
+	groups    *peers.Groups
+	probe     *tuning.Probe
 
-	reloadMutex   sync.Mutex
-	currentConfig atomic.Pointer[config.Node]           // as of the last reload
-	currentKeys   atomic.Pointer[keys]                  // as of the last reload
-	configuration atomic.Pointer[nodeapi.Configuration] // as of the last attempt to reload
-	role          atomic.Pointer[role]                  // nil until the role has started
-	stopping      atomic.Bool
-	stalled       atomic.Bool // set by reportStall
-
-	// effectiveConfig is currentConfig without the changes that await a restart. It is guarded by reloadMutex.
-	effectiveConfig *config.Node
+	reloadMutex sync.Mutex
+	role        atomic.Pointer[roles.Role] // nil until the role has started
+	stopping    atomic.Bool
+	stalled     atomic.Bool // set by reportStall
 }
 
-// Serve runs the node that the file at configPath describes until ctx is done. It checks the configuration, the keys,
-// the ports and the owner of the data directory before it changes anything on disk.
+// Serve runs the node that the file at configPath describes until ctx is done.
 func Serve(ctx context.Context, configPath string) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -96,20 +75,14 @@ func Serve(ctx context.Context, configPath string) error {
 	useragent.SetRateLimitHint(func() {
 		n.logger.Warn("a log or mirror limits the rate of requests; the setting contact may lift that limit")
 	})
-	closeListeners, err := n.openListeners()
-	defer closeListeners()
-	if err != nil {
+	if n.listeners, err = listeners.Open(n.live, n.logger); err != nil {
 		return err
 	}
-	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys), n.handleCorruptOwner)
-	if err != nil {
+	defer n.listeners.Close()
+	if n.directory, err = datadir.Open(n.config.DataDirectory, n.live.GetOwner(), n.logger); err != nil {
 		return err
 	}
-	defer lock.Close()
-	if err := migrateOwner(n.config.DataDirectory, newOwner(n.config, n.keys)); err != nil {
-		return fmt.Errorf("data_dir %s: %w", n.config.DataDirectory, err)
-	}
-	defer n.watchOwner()()
+	defer n.directory.Close()
 
 	defer runtime.KeepAlive(tuning.NewBallast(n.config.GCHeadroomMiB << 20))
 	tuning.AdviseHeap()
@@ -118,46 +91,29 @@ func Serve(ctx context.Context, configPath string) error {
 }
 
 func newNode(configPath string) (*node, error) {
-	settings, err := config.LoadNode(configPath)
+	live, err := liveconfig.Load(configPath)
 	if err != nil {
 		return nil, err
 	}
-	nodeKeys, err := loadKeys(settings)
+	logs, err := stores.NewLogs(live)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{
-		config: settings, keys: nodeKeys, configPath: configPath,
-		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1), membership: newMembership(),
-	}
-	if n.archives, err = loadArchives(settings); err != nil {
-		return nil, err
-	}
-	digests, err := n.computeDigests(settings.Cluster)
-	if err != nil {
-		return nil, err
-	}
-	n.configuration.Store(describeConfiguration(settings.Cluster, digests, nil))
-	n.currentConfig.Store(settings)
-	n.currentKeys.Store(nodeKeys)
-	n.logLevel.Set(settings.LogLevel)
-	n.logger = telemetry.NewLogger(os.Stderr, &n.logLevel).With("node", settings.Name)
-	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
-	n.statusMux = telemetry.NewMux(n.registry)
-	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
-	n.internalServer.SetAuthorizer(n.authorizeClient)
-	n.peers.newHooks, n.effectiveConfig = n.newPeerHooks, settings
-	n.peers.dialer = rpc.NewDialer(n.newInternalTLSConfig)
-	if settings.Role == config.RoleFrontend {
-		n.peers.dialer.EnableBatchPeriod(socketloop.FollowBatchPeriod)
-	}
-	return n, nil
+	logger := live.NewLogger()
+	trail := &auditTrail{live: live, logger: logger}
+	return &node{
+		config: live.Initial, keys: live.InitialKeys, live: live, logs: logs,
+		network: peers.NewNetwork(live, logger, trail.recordPeerRejection),
+		admin:   admin.NewServer(live.InitialKeys.AdminToken, logger),
+		audit:   trail, logger: logger, registry: telemetry.NewRegistry(),
+	}, nil
 }
 
 func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.loop = eventloop.New()
 	defer n.loop.Stop()
-	defer n.peers.close()
+	defer n.network.CloseClients()
+	n.groups = peers.NewGroups(n.network, n.loop)
 	n.startClock()
 	stopAudit, err := n.startAudit()
 	if err != nil {
@@ -175,12 +131,12 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
-	n.recordConfiguration(audit.KindNodeStarted, n.config, nil)
+	n.audit.recordConfiguration(audit.KindNodeStarted, n.config, nil)
 	n.publishRole(started)
 	n.loop.Post(n.reportClock)
 	n.loop.Post(n.reportToken)
 	stopRPC := n.serveInternal()
-	go n.closeExpiredPeers(ctx)
+	go n.network.CloseExpiredConnections(ctx)
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
 	if os.Getenv("GOMAXPROCS") == "" {
@@ -192,16 +148,74 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	err = n.waitForStop(ctx, hangups)
 	n.logger.Info("node stopping", "error", err)
 	n.stopping.Store(true)
-	n.spoolRecord(audit.NewNodeRecord(audit.KindNodeStopped, nil, err))
+	n.listeners.IgnoreFailures()
+	n.audit.spoolRecord(audit.NewNodeRecord(audit.KindNodeStopped, nil, err))
 	n.drain(started)
 	stopRPC()
-	if n.archives.bucket != nil {
-		n.archives.bucket.CancelReads()
+	n.logs.Stop()
+	return errors.Join(err, started.Close())
+}
+
+func (n *node) startRole() (*roles.Role, error) {
+	archive, err := stores.OpenWALArchive(n.live, n.network, n.logger)
+	if err != nil {
+		return nil, err
 	}
-	if n.stopMaintenance != nil {
-		n.stopMaintenance()
+	return roles.Start(&roles.Environment{
+		Config: n.config, Keys: n.keys, Live: n.live,
+		Loop: n.loop, WaitForCPU: n.probe.WaitForCPU,
+		Network: n.network, Groups: n.groups, Listeners: n.listeners, Admin: n.admin, CollectStatuses: n.collectClusterStatus,
+		Logs: n.logs, WALArchive: archive, DiscardedCorruption: n.directory.DiscardedCorruption,
+		Logger: n.logger, Registry: n.registry, Recorder: n.audit.recorder.Load(), SpoolRecord: n.audit.spoolRecord,
+	})
+}
+
+// serveInternal serves the calls of peers until stop is called.
+func (n *node) serveInternal() (stop func()) {
+	if n.listeners.Internal == nil {
+		return func() {}
 	}
-	return errors.Join(err, started.close())
+	n.registerStatusMethod()
+	n.listeners.RunServer("internal", func() error { return n.network.Server.Serve(n.listeners.Internal) })
+	ctx, cancel := context.WithCancel(context.Background())
+	if n.config.Member.Group != "" {
+		go n.loop.WatchStalls(ctx, n.reportStall)
+	}
+	return func() {
+		cancel()
+		n.network.Server.Close()
+	}
+}
+
+// reportStall sends the callers of a replica to the others, which elect a leader in the same time.
+func (n *node) reportStall(stalled bool) {
+	n.stalled.Store(stalled)
+	if stalled {
+		n.logger.Warn("refusing calls", "error", eventloop.ErrStalled)
+		n.network.Server.SetSuspension(eventloop.ErrStalled)
+	} else {
+		n.logger.Info("the event loop has resumed")
+		n.network.Server.SetSuspension(nil)
+	}
+}
+
+// governThreads adapts GOMAXPROCS to the load of started until ctx ends.
+func (n *node) governThreads(ctx context.Context, started *roles.Role) {
+	workload := tuning.Requests
+	switch n.config.Role {
+	case config.RoleSequencer, config.RoleMirror:
+		workload = tuning.Pipeline
+	case config.RoleFrontend:
+		workload = tuning.Frontend
+	}
+	tuning.GovernThreads(ctx, workload, func() time.Duration {
+		startTime := time.Now()
+		n.probe.WaitForCPU()
+		if started.EstimateCPUDelay == nil {
+			return time.Since(startTime)
+		}
+		return time.Since(startTime) + started.EstimateCPUDelay()
+	})
 }
 
 func (n *node) waitForStop(ctx context.Context, hangups <-chan os.Signal) error {
@@ -209,7 +223,7 @@ func (n *node) waitForStop(ctx context.Context, hangups <-chan os.Signal) error 
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-n.failures:
+		case err := <-n.listeners.Failures():
 			return err
 		case <-hangups:
 			_, _ = n.reload() // It logs its error, and the status shows it.
@@ -217,25 +231,11 @@ func (n *node) waitForStop(ctx context.Context, hangups <-chan os.Signal) error 
 	}
 }
 
-func (n *node) drain(started *role) {
+func (n *node) drain(started *roles.Role) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	if started.drain != nil {
-		started.drain(ctx)
+	if started.Drain != nil {
+		started.Drain(ctx)
 	}
-	if n.shutDownPublic != nil {
-		n.stopPublic(ctx)
-	}
-}
-
-// runServer calls serve on a new goroutine. If it fails for a reason other than shutdown, the process exits.
-func (n *node) runServer(name string, serve func() error) {
-	go func() {
-		if err := serve(); err != nil && !n.stopping.Load() {
-			select {
-			case n.failures <- fmt.Errorf("%s server: %w", name, err):
-			default:
-			}
-		}
-	}()
+	n.listeners.StopPublic(ctx)
 }

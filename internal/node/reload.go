@@ -2,33 +2,17 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/roles"
 )
 
-// isReloadable reports whether a change of key takes effect without a restart.
-func (n *node) isReloadable(key string) bool {
-	switch key {
-	case "perspectives": // It also holds the resolvers of each.
-		return n.config.Role != config.RolePerspective
-	case "log_level", "storage.safe_to_prune_before", "mirror", "files.internal_roots", "files.internal_certificate", "files.internal_key",
-		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations", "ca.state", "ca.public_key",
-		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required", "validation.pause_after_days":
-		return true
-	}
-	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.") || strings.HasPrefix(key, "cosigners.")
-}
-
 // publishRole makes the status and the common admin operations of started available.
-func (n *node) publishRole(started *role) {
+func (n *node) publishRole(started *roles.Role) {
 	n.reloadMutex.Lock() // No reload sees a node without a role, and no status precedes the operations.
 	defer n.reloadMutex.Unlock()
 	defer n.role.Store(started)
@@ -40,79 +24,65 @@ func (n *node) publishRole(started *role) {
 func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
-	previous := n.currentConfig.Load()
+	previous := n.live.Current()
 	reply, err := n.applyConfiguration()
-	n.recordConfiguration(audit.KindConfigurationReloaded, previous, err)
+	n.audit.recordConfiguration(audit.KindConfigurationReloaded, previous, err)
 	if err == nil {
 		return reply, nil
 	}
-	if started := n.role.Load(); started.suspend != nil && !n.isPolicyCurrent() {
-		started.suspend()
+	if started := n.role.Load(); started.Suspend != nil && !n.live.IsPolicyCurrent() {
+		started.Suspend()
 		err = fmt.Errorf("%w; this frontend issues nothing until a reload succeeds", err)
 	}
-	failed := *n.configuration.Load()
-	failed.ReloadError = err.Error()
-	n.configuration.Store(&failed)
+	n.live.ReportReloadError(err)
 	n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
 	return nil, err
 }
 
 // applyConfiguration changes nothing if it returns an error.
 func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
-	settings, err := config.LoadNode(n.configPath)
+	reload, err := n.live.PrepareReload(n.checkVotersAreListed)
 	if err != nil {
 		return nil, err
 	}
-	nodeKeys, err := loadKeys(settings)
-	if err != nil {
-		return nil, err
-	}
-	if before, after := newOwner(n.config, n.keys), newOwner(settings, nodeKeys); before != after {
-		return nil, fmt.Errorf("%s now describes %s, but this process is %s", n.configPath, after, before)
-	}
-	if (nodeKeys.publicCertificate == nil) != (n.keys.publicCertificate == nil) {
-		return nil, errors.New("files.public_certificate: switching between HTTP and HTTPS needs a restart")
-	}
-	if settings.Cluster != nil {
-		if err := errors.Join(settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster), n.checkVotersAreListed(settings.Cluster)); err != nil {
+	if started := n.role.Load(); started.Reload != nil {
+		if err := started.Reload(reload.Effective, reload.Keys); err != nil {
 			return nil, err
 		}
 	}
-	if err := settings.CosignerList.CheckSuccessor(n.currentConfig.Load().CosignerList); err != nil {
-		return nil, err
-	}
-	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, func(key string) bool {
-		return n.isReloadable(key) || key == "wal_archives" && n.hasSameWALArchive(settings.Cluster) ||
-			key == "further_cas" && n.effectiveConfig.Cluster.HasSameFurtherLogs(settings.Cluster)
+	previous := n.live.CurrentKeys().InternalCertificate
+	n.live.CommitReload(reload, func() {
+		if previous != nil && !previous.Leaf.Equal(reload.Keys.InternalCertificate.Leaf) {
+			n.network.Membership.ClearExclusions()
+		}
+		if cluster := reload.Current.Cluster; cluster != nil {
+			n.applyMembers(cluster)
+		}
 	})
-	if err != nil {
-		return nil, err
+	n.logger.Info("configuration reloaded", "restart_keys", reload.RestartKeys)
+	return &nodeapi.ReloadReply{RestartKeys: reload.RestartKeys}, nil
+}
+
+// checkVotersAreListed refuses a cluster file without a replica that still votes in this node's group.
+func (n *node) checkVotersAreListed(cluster *config.Cluster) error {
+	replica := n.role.Load().Replica
+	if replica == nil {
+		return nil
 	}
-	if slices.Contains(restartKeys, "acme.url") {
-		n.keepServedCertificate(nodeKeys)
+	group, voterCount := n.config.Member.Group, replica.Status().Voters.Count
+	if _, isListed := cluster.FindMember(fmt.Sprint(group, "-", voterCount)); !isListed && voterCount > 0 {
+		return fmt.Errorf("the cluster file lacks %s-%d, which still votes; list it, with voters = 3, until the group has changed its voters", group, voterCount)
 	}
-	digests, err := n.computeDigests(settings.Cluster)
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+// applyMembers gives the node's connections, callers and replica the members of cluster.
+func (n *node) applyMembers(cluster *config.Cluster) {
+	n.network.UpdateAddresses(cluster)
+	n.groups.ApplyReload(cluster)
+	if replica := n.role.Load().Replica; replica != nil {
+		raftPeers, appendPeers := n.network.GetRaftPeers(cluster, false), n.network.GetRaftPeers(cluster, true)
+		n.loop.Post(func() { replica.SetPeers(raftPeers, appendPeers, cluster.CountVoters(n.config.Member.Group)) })
 	}
-	if started := n.role.Load(); started.reload != nil {
-		if err := started.reload(effective, nodeKeys); err != nil {
-			return nil, err
-		}
-	}
-	n.effectiveConfig = effective
-	n.currentConfig.Store(settings)
-	if previous := n.currentKeys.Swap(nodeKeys).internalCertificate; previous != nil && !previous.Leaf.Equal(nodeKeys.internalCertificate.Leaf) {
-		n.clearExclusions()
-	}
-	n.logLevel.Set(settings.LogLevel)
-	if settings.Cluster != nil {
-		n.peers.updateAddresses(settings.Cluster)
-		n.applyReplicaLists(settings.Cluster)
-		n.closeUnauthorized()
-	}
-	reply := &nodeapi.ReloadReply{RestartKeys: restartKeys}
-	n.configuration.Store(describeConfiguration(effective.Cluster, digests, restartKeys))
-	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)
-	return reply, nil
+	n.network.CloseUnauthorized()
 }

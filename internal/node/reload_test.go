@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/liveconfig"
+	"heliotrope.example/mtca/internal/node/roles"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -16,9 +18,9 @@ func TestReloadAppliesNoKeyThatAwaitsARestart(t *testing.T) {
 	cluster := testutil.Must(config.LoadCluster("../../deploy/cluster.toml"))
 	cluster.Validation.HTTP01Port = 5002
 	testutil.Must(provision.Create(cluster, directory))
-	n := testutil.Must(newNode(filepath.Join(directory, "reader-1", provision.NodeFile)))
+	n := loadNode(t, directory, "reader-1")
 	var applied *config.Cluster
-	n.role.Store(&role{reload: func(settings *config.Node, _ *keys) error {
+	n.role.Store(&roles.Role{Reload: func(settings *config.Node, _ *liveconfig.Keys) error {
 		applied = settings.Cluster
 		return nil
 	}})
@@ -42,4 +44,49 @@ func TestReloadAppliesNoKeyThatAwaitsARestart(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyReplicasWhoseStoreChangesNeedARestart(t *testing.T) {
+	directory := t.TempDir()
+	cluster := testutil.Must(config.LoadCluster("../../deploy/cluster.toml"))
+	testutil.Must(provision.Create(cluster, directory))
+	expectedKeys := map[string][]string{"sequencer-1": nil, "reader-1": nil, "shard-1-1": {"wal_archives"}}
+	nodes := map[string]*node{}
+	for name := range expectedKeys {
+		nodes[name] = loadNode(t, directory, name)
+		nodes[name].role.Store(new(roles.Role))
+	}
+	cluster.WALArchives = []config.WALArchive{
+		{Machine: config.Machine{Address: "moved.ca.example.com:7400"}},
+		{Machine: config.Machine{Address: "added.ca.example.com:7400"}, Groups: []string{"shard-1"}},
+	}
+	testutil.Must(provision.Update(cluster, directory))
+	for name, expected := range expectedKeys {
+		if keys := testutil.Must(nodes[name].reload()).RestartKeys; !slices.Equal(keys, expected) {
+			t.Errorf("%s needs a restart for %q, expected %q", name, keys, expected)
+		}
+	}
+}
+
+func TestReloadKeepsTheCertificateOfTheServedHost(t *testing.T) {
+	n, cluster, directory := createReadyFrontend(t)
+	cluster.ACME.URL = "https://renamed.example.com"
+	testutil.Must(provision.Update(cluster, directory))
+	testutil.Must(n.reload())
+	testutil.RequireNoError(t, n.live.CurrentKeys().PublicCertificate.Leaf.VerifyHostname("acme.example.com"))
+}
+
+func TestNewCertificateEndsTheExclusionOfTheEarlierOne(t *testing.T) {
+	directory := t.TempDir()
+	cluster := testutil.Must(config.LoadCluster("../../deploy/cluster.toml"))
+	testutil.Must(provision.Create(cluster, directory))
+	n := loadNode(t, directory, "reader-1")
+	n.role.Store(new(roles.Role))
+	n.network.Membership.RecordExclusion("sequencer-3", errors.New("replaced"))
+	if testutil.Must(n.reload()); n.network.Membership.CheckOwnMembership() == nil {
+		t.Error("a reload of the same certificate ended the exclusion")
+	}
+	testutil.Must(provision.Update(cluster, directory, "reader-1"))
+	testutil.Must(n.reload())
+	testutil.RequireNoError(t, n.network.Membership.CheckOwnMembership())
 }

@@ -2,22 +2,18 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/signingkey"
 )
 
-// getTokenKey returns nil unless the node's signing key is in a PKCS #11 token.
-func (n *node) getTokenKey() *signingkey.TokenKey {
-	key, _ := n.keys.signingKey.(*signingkey.TokenKey)
-	return key
-}
-
 // connectToken keeps the node logged in to the token of its key, if it has one, until disconnect is called.
 func (n *node) connectToken() (disconnect func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	if key := n.getTokenKey(); key != nil {
+	if key := n.keys.GetTokenKey(); key != nil {
 		recordChange := n.newTokenRecorder(key)
 		go key.Run(ctx, n.logger, func() {
 			n.loop.Post(n.reportToken)
@@ -27,25 +23,29 @@ func (n *node) connectToken() (disconnect func()) {
 	return cancel
 }
 
-// describeTokenFailure returns why the node cannot sign, or "".
-func (n *node) describeTokenFailure() string {
-	if key := n.getTokenKey(); key != nil {
-		if err := key.Err(); err != nil {
-			return "the node cannot sign: " + err.Error()
+// newTokenRecorder returns a function that records each change between a key that signs and one that does not.
+func (n *node) newTokenRecorder(key *signingkey.TokenKey) func() {
+	var lastKind atomic.Uint32
+	return func() {
+		kind, err := audit.KindTokenConnected, key.Err()
+		if err != nil {
+			kind = audit.KindTokenFailed
+		}
+		if lastKind.Swap(uint32(kind)) != uint32(kind) && !n.stopping.Load() {
+			go n.audit.spoolRecord(audit.NewNodeRecord(kind, map[string]string{"token_key": key.String()}, err))
 		}
 	}
-	return ""
 }
 
 // reportToken makes a replica ineligible to lead while its token fails. It runs on the loop.
 func (n *node) reportToken() {
-	if started := n.role.Load(); started != nil && started.replica != nil {
-		started.replica.SetUnfit(raftgroup.CauseKey, n.describeTokenFailure())
+	if started := n.role.Load(); started != nil && started.Replica != nil {
+		started.Replica.SetUnfit(raftgroup.CauseKey, n.keys.DescribeTokenFailure())
 	}
 }
 
 func (n *node) applyTokenStatus(status *nodeapi.RoleStatus) {
-	if failure := n.describeTokenFailure(); failure != "" {
+	if failure := n.keys.DescribeTokenFailure(); failure != "" {
 		status.Ready, status.Reason = false, failure
 	}
 }

@@ -1,4 +1,4 @@
-// Package tuning adapts the Go runtime and the kernel to the load of the process. It affects speed only.
+// Package tuning adapts a process to its load and to the resources of its machine.
 //
 // GovernThreads keeps GOMAXPROCS close to what the load needs. With many more threads than work, each request wakes a
 // sleeping thread on a core with cold caches, which costs a node up to a third of its CPU time (journal/parallelism.md).

@@ -20,7 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node"
+	"heliotrope.example/mtca/internal/node/offline"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/shard"
 	"heliotrope.example/mtca/internal/sim/load"
@@ -108,7 +108,7 @@ func (j *Job) Run(ctx context.Context) error {
 			if index == len(shards) {
 				return j.fillSequencer(replicas[index].ConfigFile, chunks)
 			}
-			return node.PopulateShard(replicas[index].ConfigFile, func(offline *shard.Offline) error { return j.fillShard(offline, uint16(index), chunks) })
+			return offline.PopulateShard(replicas[index].ConfigFile, func(state *shard.Offline) error { return j.fillShard(state, uint16(index), chunks) })
 		})
 	}
 	stages.Go(func() error { return j.buildChunks(stageCtx, builder, queues) })
@@ -139,7 +139,7 @@ func (j *Job) newRequestBuilder() (*requestBuilder, error) {
 	}
 	frontendFile := j.listFirstNodes(config.RoleFrontend)[0].ConfigFile
 	settings, settingsErr := config.LoadNode(frontendFile)
-	policy, policyErr := node.LoadIssuancePolicy(frontendFile)
+	policy, policyErr := offline.LoadIssuancePolicy(frontendFile)
 	if err := errors.Join(settingsErr, policyErr); err != nil {
 		return nil, err
 	}
@@ -188,35 +188,35 @@ func (j *Job) buildChunks(ctx context.Context, builder *requestBuilder, queues [
 	return nil
 }
 
-func (j *Job) fillShard(offline *shard.Offline, number uint16, chunks iter.Seq[[]round]) error {
+func (j *Job) fillShard(state *shard.Offline, number uint16, chunks iter.Seq[[]round]) error {
 	for rounds := range chunks {
-		if err := applyChunk(offline, number, j.Population.ShardCount, rounds); err != nil {
+		if err := applyChunk(state, number, j.Population.ShardCount, rounds); err != nil {
 			return fmt.Errorf("shard %d: %w", number+1, err)
 		}
 	}
-	err := offline.AdvanceTime(time.Now())
+	err := state.AdvanceTime(time.Now())
 	for source := range uint16(j.Population.ShardCount) {
 		if slices.Contains(shardapi.ListWitnesses(source, j.Population.ShardCount), number) {
 			page := shardapi.KeyPage{End: shardapi.KeyCursor{IsComplete: true}}
-			err = errors.Join(err, offline.MarkKeys(&shardapi.MarkKeysRequest{Source: source, Page: page}))
+			err = errors.Join(err, state.MarkKeys(&shardapi.MarkKeysRequest{Source: source, Page: page}))
 		}
 	}
 	return err
 }
 
 // applyChunk applies the requests of rounds that go to the shard with number.
-func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []round) (err error) {
+func applyChunk(state *shard.Offline, number uint16, shardCount int, rounds []round) (err error) {
 	var orders []*shard.OfflineOrder
 	uncommittedCount := 0
 	for index, round := range rounds {
-		err = offline.AdvanceTime(round.time)
+		err = state.AdvanceTime(round.time)
 		for _, claim := range round.claims {
 			source := claim.NewAccount.ID.Shard()
 			if witnesses := shardapi.ListWitnesses(source, shardCount); source == number {
-				err = errors.Join(err, offline.ClaimKey(claim))
+				err = errors.Join(err, state.ClaimKey(claim))
 			} else if len(witnesses) > 0 && witnesses[0] == number {
 				page := shardapi.KeyPage{Thumbprints: []shardapi.Thumbprint{claim.Thumbprint}}
-				err = errors.Join(err, offline.MarkKeys(&shardapi.MarkKeysRequest{Source: source, Page: page}))
+				err = errors.Join(err, state.MarkKeys(&shardapi.MarkKeysRequest{Source: source, Page: page}))
 			}
 		}
 		orders = orders[:0]
@@ -225,13 +225,13 @@ func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []
 				orders = append(orders, order)
 			}
 		}
-		if err = errors.Join(err, offline.AddRound(orders)); err != nil {
+		if err = errors.Join(err, state.AddRound(orders)); err != nil {
 			return err
 		}
 		if uncommittedCount += len(orders); uncommittedCount < entrySiteCount && index < len(rounds)-1 {
 			continue
 		}
-		if err := offline.Commit(uncommittedCount); err != nil {
+		if err := state.Commit(uncommittedCount); err != nil {
 			return err
 		}
 		uncommittedCount = 0
@@ -244,18 +244,18 @@ func (j *Job) fillSequencer(configFile string, chunks iter.Seq[[]round]) error {
 	for _, mirror := range j.listFirstNodes(config.RoleMirror) {
 		mirrorFiles = append(mirrorFiles, mirror.ConfigFile)
 	}
-	return node.PopulateSequencer(configFile, mirrorFiles, landmarkInterval, func(offline *sequencer.Offline) error {
+	return offline.PopulateSequencer(configFile, mirrorFiles, landmarkInterval, func(state *sequencer.Offline) error {
 		nextSequences := make([]uint64, j.Population.ShardCount)
 		for rounds := range chunks {
 			submitted := make([]sequencer.OfflineRound, len(rounds))
 			for index, round := range rounds {
 				submitted[index] = buildRuns(round, nextSequences)
 			}
-			if err := offline.AddRounds(submitted); err != nil {
+			if err := state.AddRounds(submitted); err != nil {
 				return fmt.Errorf("sequencer: %w", err)
 			}
 		}
-		return offline.AllocateLandmark(slices.MinFunc([]time.Time{j.Population.End.Add(landmarkInterval), time.Now()}, time.Time.Compare))
+		return state.AllocateLandmark(slices.MinFunc([]time.Time{j.Population.End.Add(landmarkInterval), time.Now()}, time.Time.Compare))
 	})
 }
 
@@ -292,7 +292,7 @@ func (j *Job) linkOtherNodes(firstSequencer devcluster.Node) error {
 		case member.Role == config.RoleReader: // Only the first derives its summaries.
 			source, readerSource = readerSource, member.ConfigFile
 		}
-		if err := node.CopyPopulatedData(member.ConfigFile, source, LinkTree); err != nil {
+		if err := offline.CopyPopulatedData(member.ConfigFile, source, LinkTree); err != nil {
 			return fmt.Errorf("%s: %w", member.Name, err)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node"
+	"heliotrope.example/mtca/internal/node/storagecheck"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -34,7 +34,7 @@ func TestReplicasAreIntact(t *testing.T) {
 			if _, err := os.Stat(filepath.Join(member.DataDirectory, "raft")); err != nil {
 				continue
 			}
-			report, err := node.CheckStorage(t.Context(), member.ConfigFile, func(node.LogReport, uint64) {})
+			report, err := storagecheck.Run(t.Context(), member.ConfigFile, func(storagecheck.LogReport, uint64) {})
 			if err != nil || len(report.Problems) > 0 || member.Role.StoresLog() && report.Logs[0].Size != uint64(size) {
 				t.Errorf("size %d: the check of %s has the report %+v and the error %v", size, member.Name, report, err)
 			}

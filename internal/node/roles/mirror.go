@@ -1,0 +1,113 @@
+package roles
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/node/liveconfig"
+	"heliotrope.example/mtca/internal/tilestore/maintenance"
+	"heliotrope.example/mtca/mtc"
+)
+
+func (e *Environment) startMirror() (*Role, error) {
+	var cas atomic.Pointer[[]config.AcceptedCA]
+	cas.Store(&e.Keys.MirroredCAs)
+	server, err := mirror.New(mirror.Config{
+		Loop: e.Loop, FS: vfs.Default, Directory: e.Config.DataDirectory, Logs: e.listMirroredLogs(e.Keys.MirroredCAs),
+		Signer: e.Keys.Signer, Logger: e.Logger, Registerer: e.Registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	mirror.DiscardPending.Handle(e.Admin, func(_ context.Context, request *mirror.DiscardPendingRequest) (*mirror.LogStatus, error) {
+		status, err := server.DiscardPending(request.Origin)
+		return &status, err
+	})
+	mirror.OverrideMinimumSizes.Handle(e.Admin, func(_ context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
+		return &admin.Empty{}, server.OverrideFloor(request.Origins...)
+	})
+	e.Logs.StartMaintenance(e.Loop, e.Logger, e.Registry, func() []maintenance.Log { return e.listMirrorMaintenance(server, *cas.Load()) })
+	e.Listeners.ServePublic(server, e.WaitForCPU)
+	return &Role{
+		GetStatus: func() nodeapi.RoleStatus {
+			status := server.Status()
+			if status.Ready && status.Reason != "" {
+				return nodeapi.RoleStatus{Ready: true, Warnings: []string{status.Reason}, Details: status}
+			}
+			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
+		},
+		Reload: func(settings *config.Node, _ *liveconfig.Keys) error {
+			reloaded, err := settings.LoadAcceptedCAs()
+			if err == nil {
+				err = server.SetLogs(e.listMirroredLogs(reloaded))
+			}
+			if err == nil {
+				cas.Store(&reloaded)
+			}
+			return err
+		},
+		Close: server.Close,
+	}, nil
+}
+
+func (e *Environment) listMirroredLogs(cas []config.AcceptedCA) (logs []mirror.LogConfig) {
+	for _, ca := range cas {
+		sources, peers := newTransports(ca.URLs), newTransports(ca.PeerURLs)
+		for _, number := range ca.LogNumbers {
+			logs = append(logs, mirror.LogConfig{
+				Origin: mtc.LogOrigin(ca.Verifier.ID(), number), Verifier: ca.Verifier, Peers: peers, URLs: slices.Concat(ca.URLs, ca.PeerURLs),
+				Sources: sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: ca.FloorFromCheckpoint,
+				JoinIndex: ca.MinimumIndexes[fmt.Sprint(number)], IsFrozen: ca.Frozen,
+			})
+		}
+	}
+	for index := range logs {
+		log := &logs[index]
+		log.StoreOptions = e.Logs.GetTileOptions(len(logs))
+		log.StoreOptions.Archive = e.Logs.GetArchive(log.Origin)
+	}
+	return logs
+}
+
+// listMirrorMaintenance returns the logs that have a store. Their sources are the CA's readers, and then the other mirrors.
+func (e *Environment) listMirrorMaintenance(server *mirror.Mirror, cas []config.AcceptedCA) (logs []maintenance.Log) {
+	for _, ca := range cas {
+		for _, number := range ca.LogNumbers {
+			origin := mtc.LogOrigin(ca.Verifier.ID(), number)
+			current := server.GetMaintainedStore(origin)
+			if current.Store == nil {
+				continue
+			}
+			_, _, cosigned := current.GetCheckpoints()
+			log := maintenance.Log{
+				Origin: origin, Verifier: ca.Verifier, JoinIndex: ca.MinimumIndexes[fmt.Sprint(number)], Store: current.Store, Mirror: current,
+				PublishedSize: cosigned.Size, PruningLimit: e.Logs.GetPruningLimit(ca.Verifier.ID(), number),
+			}
+			for _, url := range ca.URLs {
+				log.SourceURLs = append(log.SourceURLs, fmt.Sprintf("%s/%d", url, number))
+			}
+			for _, url := range ca.PeerURLs {
+				log.PeerURLs = append(log.PeerURLs, url+"/"+mtc.OriginHash(origin))
+			}
+			logs = append(logs, log)
+		}
+	}
+	return logs
+}
+
+func newTransports(urls []string) []mirrorclient.Transport {
+	transports := make([]mirrorclient.Transport, len(urls))
+	for index, url := range urls {
+		transports[index] = mirrorclient.NewHTTPTransport(url)
+	}
+	return transports
+}

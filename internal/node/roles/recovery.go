@@ -1,0 +1,138 @@
+package roles
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+)
+
+const overrideTimeout = 20 * time.Second
+
+// recovery carries out `mtca admin recover` on a Replica: an override if its Raft group serves nothing, and on the
+// sequencer whatever the check of its history needs after that.
+type recovery struct {
+	loop      eventloop.Loop
+	replica   *raftgroup.Replica
+	replicaID uint64
+	sequencer *sequenceradmin.Service // nil on a shard
+	mutex     sync.Mutex              // held during a recovery
+}
+
+// registerRecovery takes nil for sequencer on a shard.
+func (e *Environment) registerRecovery(replica *raftgroup.Replica, sequencer *sequenceradmin.Service) {
+	r := &recovery{loop: e.Loop, replica: replica, replicaID: uint64(e.Config.Member.Number), sequencer: sequencer}
+	nodeapi.PlanRecovery.HandleQuery(e.Admin, func(ctx context.Context, request *nodeapi.RecoveryRequest) (*nodeapi.RecoveryReply, error) {
+		effects, _, err := r.planRecovery(ctx, request)
+		return &nodeapi.RecoveryReply{Sentences: effects}, err
+	})
+	nodeapi.Recover.Handle(e.Admin, func(ctx context.Context, request *nodeapi.RecoveryRequest) (*nodeapi.RecoveryReply, error) {
+		results, err := r.runRecovery(ctx, request)
+		if err != nil && len(results) > 0 {
+			err = fmt.Errorf("%s\n%w", strings.Join(results, "\n"), err)
+		}
+		return &nodeapi.RecoveryReply{Sentences: results}, err
+	})
+	mirror.OverrideMinimumSizes.Handle(e.Admin, func(context.Context, *mirror.OverrideRequest) (*admin.Empty, error) {
+		return nil, fmt.Errorf(`%w: override-floor is for mirrors; on a replica, run "mtca admin recover"`, rpc.ErrRejected)
+	})
+}
+
+// planRecovery changes nothing.
+func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRequest) (effects []string, needsOverride bool, err error) {
+	if r.sequencer == nil && (len(request.Sequencer.OmittedNodes) > 0 || request.Sequencer.CloseLog > 0 || request.Sequencer.DismissClaim) {
+		return nil, false, fmt.Errorf("%w: --without, --close-log and --dismiss-claim are for the sequencer, and this node is a shard's replica", rpc.ErrRejected)
+	}
+	isServing, err := awaitLoopResult(ctx, r.loop, r.replica.ConfirmServing)
+	if err != nil {
+		return nil, false, err
+	}
+	if !isServing {
+		status := r.replica.Status()
+		if !status.Ready && status.LeaderID != 0 && status.LeaderID != r.replicaID {
+			return nil, false, fmt.Errorf("nothing was changed, because this replica follows replica %d (%s); wait, or run the command there", status.LeaderID, status.Reason)
+		}
+		effects = []string{
+			fmt.Sprintf("This replica does not serve: %s.", strings.TrimSuffix(cmp.Or(status.Reason, "no leader confirms that the group serves"), ", so "+raftgroup.OverrideAdvice)),
+			"Its group continues from the WAL archive and the replicas that respond. Acknowledged writes that they lack are lost. Make sure that all other replicas are stopped.",
+		}
+	}
+	if request.UntilIndex != 0 && isServing {
+		return nil, false, fmt.Errorf("%w: --until-index is for a group that cannot apply its log, and this one serves", rpc.ErrRejected)
+	} else if request.UntilIndex != 0 {
+		effects = append(effects, fmt.Sprintf("All replicas discard the commands after index %d.", request.UntilIndex))
+	}
+	if r.sequencer != nil {
+		sequencerEffects, err := r.sequencer.PlanRecovery(ctx, &request.Sequencer, !isServing)
+		return append(effects, sequencerEffects...), !isServing, err
+	}
+	if !isServing {
+		effects = append(effects, "Lost key changes and deactivations are undone. The shard fails its open orders, and every name needs a new validation.")
+	}
+	return effects, !isServing, nil
+}
+
+// runRecovery repeats the plan first, so that a refusal changes nothing.
+func (r *recovery) runRecovery(ctx context.Context, request *nodeapi.RecoveryRequest) (results []string, err error) {
+	if !r.mutex.TryLock() {
+		return nil, errors.New("another recovery is in progress on this node")
+	}
+	defer r.mutex.Unlock()
+	effects, needsOverride, err := r.planRecovery(ctx, request)
+	if err != nil || len(effects) == 0 {
+		return nil, err
+	}
+	if needsOverride {
+		if err := r.overrideWait(ctx, request.UntilIndex); err != nil {
+			return nil, err
+		}
+		results = []string{"The replica no longer waits for the lost data."}
+	}
+	if r.sequencer == nil {
+		return results, nil
+	}
+	sequencerResults, err := r.sequencer.Recover(ctx, &request.Sequencer)
+	return append(results, sequencerResults...), err
+}
+
+func (r *recovery) overrideWait(ctx context.Context, untilIndex uint64) error {
+	if untilIndex != 0 {
+		discardErr, err := awaitLoopResult(ctx, r.loop, func(done func(error)) { r.replica.DiscardEntriesAfter(untilIndex, done) })
+		if err = cmp.Or(err, discardErr); err != nil {
+			return fmt.Errorf("discarding the entries after index %d: %w", untilIndex, err)
+		}
+	}
+	if err := r.replica.CheckBeforeOverride(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, overrideTimeout)
+	defer cancel()
+	overrideErr, err := awaitLoopResult(ctx, r.loop, r.replica.OverrideUnlessServing)
+	if err != nil {
+		return fmt.Errorf("the override is not stored yet, and stays requested (%s): %w", r.replica.Status().Reason, err)
+	}
+	return overrideErr
+}
+
+// awaitLoopResult calls start on the loop, and returns what that passes to done.
+func awaitLoopResult[Result any](ctx context.Context, loop eventloop.Loop, start func(done func(Result))) (result Result, err error) {
+	results := make(chan Result, 1)
+	loop.Post(func() { start(func(result Result) { results <- result }) })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
