@@ -121,7 +121,7 @@ func (ca ListedCA) listNodes(role Role, prefix, group, key string, machines []Ma
 	return members
 }
 
-func (c *Cluster) checkCAs(problems *checker) {
+func checkCAs(problems *checker, c *Cluster) {
 	requireRange(problems, "number of further_cas", len(c.FurtherCAs), 0, shardapi.MaxCACount-1)
 	problems.require(c.CA.State == "" || c.CA.State == CAActive || c.CA.State == CARetired, "ca.state", string(c.CA.State), `"active" or "retired"`)
 	problems.require(len(c.ListActiveCAs()) > 0, "ca.state", string(c.CA.State), `"active", because no other CA is`)
@@ -152,7 +152,7 @@ func (c *Cluster) checkCAs(problems *checker) {
 }
 
 // checkCAChanges checks that each CA keeps its index, its key and the URLs in its certificates, and returns to no earlier state.
-func (c *Cluster) checkCAChanges(problems *checker, previous *Cluster) {
+func checkCAChanges(problems *checker, c, previous *Cluster) {
 	const advice = `; only append to further_cas, and set state = "retired" to withdraw a CA`
 	problems.require(len(c.FurtherCAs) >= len(previous.FurtherCAs), "number of further_cas", len(c.FurtherCAs), fmt.Sprint("at least ", len(previous.FurtherCAs), advice))
 	for index := range 1 + min(len(c.FurtherCAs), len(previous.FurtherCAs)) {

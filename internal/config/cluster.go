@@ -163,14 +163,14 @@ func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
 }
 
 func (c *Cluster) check(problems *checker) {
-	c.checkValues(problems)
-	c.checkSafety(problems)
+	checkValues(problems, c)
+	checkSafety(problems, c)
 }
 
-func (c *Cluster) checkValues(problems *checker) {
+func checkValues(problems *checker, c *Cluster) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
 	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
-	c.checkCAs(problems)
+	checkCAs(problems, c)
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
 	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, c.CountOrderShards())
@@ -179,23 +179,23 @@ func (c *Cluster) checkValues(problems *checker) {
 		problems.add("%v", err)
 	}
 	c.Validation.check(problems)
-	c.checkPolicy(problems)
-	c.checkPerspectives(problems)
+	checkIssuancePolicy(problems, c)
+	checkPerspectives(problems, c)
 	c.Sequencer.check(problems)
 	problems.require(c.Development || c.Sequencer.InitialLog == InitialLog{}, "sequencer.initial_log.size", c.Sequencer.InitialLog.Size,
 		"no initial log outside mtca dev, because the CA has not validated its entries")
 	c.Storage.check(problems)
-	c.checkMembers(problems)
-	c.checkWALArchives(problems)
-	c.checkMirrors(problems)
+	checkMembers(problems, c)
+	checkWALArchives(problems, c)
+	checkMirrors(problems, c)
 }
 
 func checkKeyFile(problems *checker, key, path string) {
 	problems.require(path == "" || filepath.IsAbs(path), key, path, "an absolute path")
 }
 
-func (c *Cluster) checkMirrors(problems *checker) {
-	c.checkPolicies(problems)
+func checkMirrors(problems *checker, c *Cluster) {
+	checkMirrorPolicies(problems, c)
 	ids := map[ID]bool{}
 	urls, publicKeys := map[string]bool{}, map[string]bool{}
 	for index, mirror := range c.Mirrors {

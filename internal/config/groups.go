@@ -43,7 +43,7 @@ func (g raftGroup) check(problems *checker) {
 }
 
 // checkRemovedReplicas refuses to remove replicas that still vote. One more failure would then stop their group.
-func (c *Cluster) checkRemovedReplicas(problems *checker, previous *Cluster) {
+func checkRemovedReplicas(problems *checker, c, previous *Cluster) {
 	for _, group := range c.listRaftGroups() {
 		voterCount := previous.CountVoters(group.name)
 		problems.require(len(group.replicas) >= voterCount, "number of "+group.key+".replicas", len(group.replicas),

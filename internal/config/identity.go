@@ -96,7 +96,7 @@ func (c *Cluster) mapAddresses() map[string]string {
 }
 
 // checkGenerations keeps an old cluster file from admitting a replaced machine again.
-func (c *Cluster) checkGenerations(problems *checker, previous *Cluster) {
+func checkGenerations(problems *checker, c, previous *Cluster) {
 	for _, name := range slices.Sorted(maps.Keys(previous.Generations)) {
 		problems.require(c.Generations[name] >= previous.Generations[name], "generations."+name, c.Generations[name],
 			fmt.Sprintf("at least %d, as in the latest file that mtca init wrote", previous.Generations[name]))

@@ -123,7 +123,7 @@ func (c *Cluster) FindMember(name string) (Member, bool) {
 	return Member{}, false
 }
 
-func (c *Cluster) checkMembers(problems *checker) {
+func checkMembers(problems *checker, c *Cluster) {
 	requireRange(problems, "number of frontends", len(c.Frontends), 1, maxListLength)
 	requireRange(problems, "number of shards", len(c.Shards), 1, maxListLength)
 	for _, group := range c.listRaftGroups() {

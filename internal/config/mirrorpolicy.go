@@ -20,8 +20,8 @@ func (c *Cluster) ListPolicyMirrors(at time.Time) []Mirror {
 	})
 }
 
-// checkPolicies checks that any two quorums intersect, before and after each change of the mirrors.
-func (c *Cluster) checkPolicies(problems *checker) {
+// checkMirrorPolicies checks that any two quorums intersect, before and after each change of the mirrors.
+func checkMirrorPolicies(problems *checker, c *Cluster) {
 	changes := []time.Time{{}}
 	for index, mirror := range c.Mirrors {
 		changes = append(changes, mirror.From, mirror.Until)

@@ -22,7 +22,7 @@ const (
 // record is a cluster file that mtca init wrote, perhaps under fewer rules of checkSafety than today's.
 type record Cluster
 
-func (r *record) check(problems *checker) { (*Cluster)(r).checkValues(problems) }
+func (r *record) check(problems *checker) { checkValues(problems, (*Cluster)(r)) }
 
 // LoadRecord is LoadCluster for the file that an update replaces, which may be unsafe.
 func LoadRecord(path string) (*Cluster, error) {
@@ -31,17 +31,17 @@ func LoadRecord(path string) (*Cluster, error) {
 }
 
 // checkSafety reports the settings with which a cluster would work, but must not run.
-func (c *Cluster) checkSafety(problems *checker) {
-	c.checkFailureDomains(problems)
+func checkSafety(problems *checker, c *Cluster) {
+	checkFailureDomains(problems, c)
 	if c.Policy.IsPublic() {
-		c.checkPublicRules(problems)
-		c.checkPerspectivesAreRemote(problems)
+		checkPublicRules(problems, c)
+		checkPerspectivesAreRemote(problems, c)
 	}
 }
 
 // checkFailureDomains checks that no host holds a quorum, and with it perhaps the only copies of a confirmed write.
 // A private CA on loopback is a test, which has one machine by definition.
-func (c *Cluster) checkFailureDomains(problems *checker) {
+func checkFailureDomains(problems *checker, c *Cluster) {
 	checkHosts := func(key string, hosts []string, quorum int) {
 		counts := map[string]int{}
 		for _, host := range hosts {
@@ -70,7 +70,7 @@ func (c *Cluster) checkFailureDomains(problems *checker) {
 }
 
 // checkPublicRules applies the Baseline Requirements 2.3.2, the Chrome Quantum-resistant Root Program Policy and the promised quorum.
-func (c *Cluster) checkPublicRules(problems *checker) {
+func checkPublicRules(problems *checker, c *Cluster) {
 	const baseline, chrome = "Baseline Requirements, Section ", "Chrome Quantum-resistant Root Program Policy, Section "
 	for _, ca := range c.ListCAs() {
 		problems.require(!strings.HasPrefix(ca.Log.URL, "https:"), ca.formatKey("", "log.url"), ca.Log.URL,
@@ -107,7 +107,7 @@ func (c *Cluster) checkPublicRules(problems *checker) {
 
 // checkPerspectivesAreRemote checks what a file shows of the distance between perspectives: they share no host and
 // no DNS cache, with each other or with the frontends.
-func (c *Cluster) checkPerspectivesAreRemote(problems *checker) {
+func checkPerspectivesAreRemote(problems *checker, c *Cluster) {
 	const expected = "a host that %s does not use (Baseline Requirements, Section 3.2.2.9)"
 	users := map[string]string{} // the first user of each host
 	addHost := func(user, address string) (firstUser string) {

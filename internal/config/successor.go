@@ -17,22 +17,22 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged("development", c.Development, previous.Development)
 	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
-	c.checkCAChanges(&problems, previous)
+	checkCAChanges(&problems, c, previous)
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
 	requireUnchanged("sequencer.initial_log.root", c.Sequencer.InitialLog.Root, previous.Sequencer.InitialLog.Root)
 	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
 		fmt.Sprintf("at least %d, because each shard holds issuance records", len(previous.Shards)))
-	c.checkRemovedReplicas(&problems, previous)
-	c.checkMirrorIdentities(&problems, previous)
+	checkRemovedReplicas(&problems, c, previous)
+	checkMirrorIdentities(&problems, c, previous)
 	if !c.Development { // The addresses of mtca dev follow --base-port.
-		c.checkReplicaAddresses(&problems, previous)
+		checkReplicaAddresses(&problems, c, previous)
 	}
-	c.checkGenerations(&problems, previous)
+	checkGenerations(&problems, c, previous)
 	return problems.getError()
 }
 
 // checkReplicaAddresses refuses reordered shards or nodes. A node's name, and with it its data, follows from its position.
-func (c *Cluster) checkReplicaAddresses(problems *checker, previous *Cluster) {
+func checkReplicaAddresses(problems *checker, c, previous *Cluster) {
 	addresses, previousNames := c.mapAddresses(), map[string]string{}
 	for _, member := range previous.ListMembers() {
 		if member.Address != "" {
@@ -55,7 +55,7 @@ func checkKeyFileIsUnchanged(problems *checker, key, path, previousPath string) 
 
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
 // operator's own mirrors, which is named by position and holds the key, keeps its ID.
-func (c *Cluster) checkMirrorIdentities(problems *checker, previous *Cluster) {
+func checkMirrorIdentities(problems *checker, c, previous *Cluster) {
 	for index, mirror := range c.Mirrors {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		if before, found := previous.FindMirror(mirror.ID); found && mirror.PublicKey != before.PublicKey {

@@ -52,7 +52,7 @@ func checkResolvers(problems *checker, key string, resolvers []string) {
 }
 
 // checkPerspectives rejects a list that could never meet the quorum of the Baseline Requirements.
-func (c *Cluster) checkPerspectives(problems *checker) {
+func checkPerspectives(problems *checker, c *Cluster) {
 	knownRegistries := []string{"AFRINIC", "APNIC", "ARIN", "LACNIC", "RIPE"}
 	registries := map[string]bool{}
 	for index, perspective := range c.Perspectives {
@@ -67,7 +67,7 @@ func (c *Cluster) checkPerspectives(problems *checker) {
 	}
 }
 
-func (c *Cluster) checkPolicy(problems *checker) {
+func checkIssuancePolicy(problems *checker, c *Cluster) {
 	if err := c.Policy.Check(); err != nil {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
 			problems.add("policy.%s", line)

@@ -146,7 +146,7 @@ func (c *Cluster) CountReplicasOnHost(machine Machine) (count int) {
 	return count
 }
 
-func (c *Cluster) checkWALArchives(problems *checker) {
+func checkWALArchives(problems *checker, c *Cluster) {
 	groups := c.ListGroups()
 	owners := map[string]string{} // the key of the entry of each group, and of the default entry under ""
 	for index, archive := range c.WALArchives {
