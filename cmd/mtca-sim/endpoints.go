@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/frontend"
@@ -59,7 +58,7 @@ func (c *endpointsCommand) Run(ctx context.Context) error {
 	tuneGarbageCollector()
 	var fetchEvidence load.EvidenceFetcher
 	if c.FrontendConfig != "" {
-		client, err := nodeapi.NewAdminClient(c.FrontendConfig)
+		client, err := config.NewAdminClient(c.FrontendConfig)
 		if err != nil {
 			return err
 		}

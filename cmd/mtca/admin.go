@@ -77,7 +77,7 @@ func callOperation[Request, Reply any](
 	if err := flags.checkCA(string(operation)); err != nil {
 		return nil, err
 	}
-	client, err := nodeapi.NewAdminClient(flags.Config)
+	client, err := config.NewAdminClient(flags.Config)
 	if err != nil {
 		return nil, err
 	}

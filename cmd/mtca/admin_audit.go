@@ -17,9 +17,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/mtc"
@@ -131,7 +131,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return usageError{err}
 	}
-	client, err := nodeapi.NewAdminClient(c.Config)
+	client, err := config.NewAdminClient(c.Config)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/api/nodeapi"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 )
 
 type recoverCommand struct {
@@ -30,7 +30,7 @@ Example:
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	request := &nodeapi.RecoveryRequest{UntilIndex: c.UntilIndex, Sequencer: sequenceradmin.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog, DismissClaim: c.DismissClaim}}
+	request := &nodeapi.RecoveryRequest{UntilIndex: c.UntilIndex, Sequencer: sequencerapi.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog, DismissClaim: c.DismissClaim}}
 	reply, err := callOperation(ctx, c.nodeFlags, nodeapi.PlanRecovery, request)
 	if err != nil {
 		return err

@@ -5,33 +5,25 @@ import (
 	"slices"
 	"strings"
 
-	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 )
 
-// Role is the job of a node.
-type Role string
+// Role is the value of the key role in a node file.
+type Role = nodeapi.Role
 
-// The roles. All but RoleMirror are also the organizational unit of the node's internal TLS certificate.
+// The values of Role.
 const (
-	RoleFrontend    = Role(rpc.RoleFrontend)
-	RoleShard       = Role(rpc.RoleShard)
-	RoleSequencer   = Role(rpc.RoleSequencer)
-	RoleReader      = Role(rpc.RoleReader)
-	RolePerspective = Role(rpc.RolePerspective)
-	RoleWALArchive  = Role(rpc.RoleWALArchive)
-	RoleMirror      = Role("mirror")
+	RoleFrontend    = nodeapi.RoleFrontend
+	RoleShard       = nodeapi.RoleShard
+	RoleSequencer   = nodeapi.RoleSequencer
+	RoleReader      = nodeapi.RoleReader
+	RolePerspective = nodeapi.RolePerspective
+	RoleWALArchive  = nodeapi.RoleWALArchive
+	RoleMirror      = nodeapi.RoleMirror
 )
 
 // maxListLength bounds the numbers of frontends, shards and readers.
 const maxListLength = 1024
-
-// HasPublicListener reports whether nodes of the role serve the public.
-func (r Role) HasPublicListener() bool {
-	return r == RoleFrontend || r == RoleReader || r == RoleMirror
-}
-
-// BelongsToCA reports whether each active CA has its own nodes of the role.
-func (r Role) BelongsToCA() bool { return r == RoleSequencer || r == RoleReader }
 
 // Member is one node of a cluster. Everything but Machine follows from its position in the cluster file.
 type Member struct {

@@ -68,9 +68,6 @@ func (n *Node) MayRetainLonger() bool {
 	return n.Storage.RetentionDays != minRetentionDays || len(n.Storage.SafeToPruneBefore) > 0 || n.CosignerList != nil || n.Cluster != nil && n.Cluster.Policy.IsPublic()
 }
 
-// StoresLog reports whether nodes of the role hold a copy of the log.
-func (r Role) StoresLog() bool { return r == RoleSequencer || r == RoleReader || r == RoleMirror }
-
 func (s *Storage) check(problems *checker) {
 	problems.require(s.RetentionDays == 0 || minRetentionDays <= s.RetentionDays && s.RetentionDays <= maxRetentionDays,
 		"storage.retention_days", s.RetentionDays, fmt.Sprintf("0, or %d to %d", minRetentionDays, maxRetentionDays))

@@ -13,9 +13,9 @@ import (
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -212,6 +212,6 @@ func TestAbandonEndsTheHaltAfterADelayedCheckpoint(t *testing.T) {
 			t.Fatalf("%s has certified size %d, expected 1", replica.Name, size)
 		}
 	}
-	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 1}))
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), sequencerapi.RecoveryRequest{CloseLog: 1}))
 	checkConsecutive(t, cluster.NewShard(2).Issue(1), mtc.NewSerial(2, 0))
 }

@@ -12,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -144,7 +145,7 @@ func TestMirrorThatGetsAheadOfARunningSequencerHaltsIt(t *testing.T) {
 	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
 	postCheckpoint(t, signLostCheckpoint(cluster, first), http.StatusOK, cluster.Mirrors[4])
 	waitForHalt(t, cluster, "mirror 32473.2.5 holds a checkpoint of size 2")
-	dismissal := &sequenceradmin.RecoveryRequest{DismissClaim: true}
+	dismissal := &sequencerapi.RecoveryRequest{DismissClaim: true}
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), *dismissal), "needs a halt for a mirror's unsigned claim")
 	_, err := cluster.NewAdmin().Recover(t.Context(), dismissal)
 	requireErrorText(t, err, "has halted for another reason")
@@ -226,15 +227,15 @@ func (c *foreignCluster) newAdmin() *sequenceradmin.Service {
 
 func TestDismissalOfAFalseClaimUsesNoLogNumber(t *testing.T) {
 	c, statusCode := startClusterWithFalseClaim(t)
-	requireErrorText(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{DismissClaim: true}), "has halted again")
+	requireErrorText(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{DismissClaim: true}), "has halted again")
 	statusCode.Store(http.StatusBadGateway)
-	testutil.RequireNoError(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{DismissClaim: true, OmittedNodes: []string{"mirror-1"}}))
+	testutil.RequireNoError(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{DismissClaim: true, OmittedNodes: []string{"mirror-1"}}))
 	checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(1, 1))
 }
 
 func TestFalseClaimsForEveryLogCostOneLogNumberForEachRecovery(t *testing.T) {
 	c, _ := startClusterWithFalseClaim(t)
-	requireErrorText(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{}), "has halted again")
+	requireErrorText(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{}), "has halted again")
 	if number := c.WaitForStatus("the leader has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted }).Status().LogNumber; number > 2 {
 		t.Errorf("the current log is %d, expected at most 2", number)
 	}
@@ -262,7 +263,7 @@ func TestStatusNamesEachMirrorWhoseCheckpointIsForbidden(t *testing.T) {
 
 func TestRecoveryAcceptsStatus403OnlyFromAMirrorWithoutACheckpoint(t *testing.T) {
 	c := startForeignCluster(t, mirrortest.Sunlight)
-	testutil.RequireNoError(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 1}))
+	testutil.RequireNoError(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{CloseLog: 1}))
 	checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(2, 0))
 	c.WaitUntil("mirror-1 has a checkpoint of log 2", func() bool {
 		_, cosignedSize := c.mirrors[0].GetSizes(mtc.LogOrigin(c.CA.ID(), 2))
@@ -275,5 +276,5 @@ func TestRecoveryAcceptsStatus403OnlyFromAMirrorWithoutACheckpoint(t *testing.T)
 		writer.WriteHeader(http.StatusForbidden)
 		return true
 	}))
-	requireErrorText(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 2}), "status 403, although its pending size is 1")
+	requireErrorText(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{CloseLog: 2}), "status 403, although its pending size is 1")
 }

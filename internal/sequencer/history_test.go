@@ -16,7 +16,6 @@ import (
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -188,7 +187,7 @@ func TestRecoveryWithEmptyReadersStatesTheLoss(t *testing.T) {
 	eraseDisks(cluster.Readers...)
 	rollBack()
 	waitForHalt(t, cluster, "checkpoint of size 2")
-	effects := strings.Join(testutil.Must(cluster.NewAdmin().PlanRecovery(t.Context(), &sequenceradmin.RecoveryRequest{}, false)), " ")
+	effects := strings.Join(testutil.Must(cluster.NewAdmin().PlanRecovery(t.Context(), &sequencerapi.RecoveryRequest{}, false)), " ")
 	if !strings.Contains(effects, "up to size 2, and the readers its batch records up to index 0") || !strings.Contains(effects, "This closes the logs up to 1") {
 		t.Fatalf("the effects are %q, expected the lost batch records and the closing of log 1", effects)
 	}
@@ -239,7 +238,7 @@ func TestRecoveryDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
 	cluster.WaitForCheckpoint(2, 1, cluster.Mirrors...)
 	sequencertest.StopNodes(cluster.Mirrors[:2]...)
 	rollBack()
-	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 1}), "mirror-1")
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequencerapi.RecoveryRequest{CloseLog: 1}), "mirror-1")
 	requireErrorText(t, moveToNextLog(cluster, 1, true), "has halted")
 	closing := &sequencerapi.NextLogRequest{LogNumber: 1, Abandon: true, IsSalvaged: true, SignedSize: 1}
 	testutil.Must(sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, closing, sequencertest.Timeout))

@@ -54,7 +54,7 @@ func moveToNextLog(cluster *sequencertest.Cluster, logNumber uint16, abandon boo
 }
 
 // runRecovery does what `mtca admin recover` does on a group that has a leader.
-func runRecovery(service *sequenceradmin.Service, request sequenceradmin.RecoveryRequest) error {
+func runRecovery(service *sequenceradmin.Service, request sequencerapi.RecoveryRequest) error {
 	_, err := service.PlanRecovery(context.Background(), &request, false)
 	if err == nil {
 		_, err = service.Recover(context.Background(), &request)
@@ -70,7 +70,7 @@ func recoverFromHalt(t *testing.T, cluster *sequencertest.Cluster, haltReason st
 	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(omittedNodes...)))
 }
 
-func omitNodes(nodes ...*sequencertest.Node) (request sequenceradmin.RecoveryRequest) {
+func omitNodes(nodes ...*sequencertest.Node) (request sequencerapi.RecoveryRequest) {
 	for _, node := range nodes {
 		request.OmittedNodes = append(request.OmittedNodes, node.Name)
 	}
@@ -109,7 +109,7 @@ func TestRecoveryAfterRollbackOfTheGroup(t *testing.T) {
 	if _, err := shard.TrySubmit(shard.Finalize(5)); !errors.Is(err, rpc.ErrOverloaded) {
 		t.Fatalf("Submit after a rollback: %v, expected a refusal", err)
 	}
-	results := testutil.Must(cluster.NewAdmin().Recover(t.Context(), &sequenceradmin.RecoveryRequest{}))
+	results := testutil.Must(cluster.NewAdmin().Recover(t.Context(), &sequencerapi.RecoveryRequest{}))
 	if expected := "Log 1 is closed with 720 entries, and batch records up to index 700."; len(results) != 2 || results[0] != expected {
 		t.Fatalf("the results are %q, expected %q and the next log", results, expected)
 	}
@@ -134,7 +134,7 @@ func TestRecoveryAfterRollbackOfTheGroup(t *testing.T) {
 	if _, restored := cluster.DownloadLandmarkRelative(shard.Orders[699], reader); restored != landmark {
 		t.Errorf("the landmark after the recovery has number %d, expected %d", restored, landmark)
 	}
-	if effects := testutil.Must(cluster.NewAdmin().PlanRecovery(t.Context(), &sequenceradmin.RecoveryRequest{}, false)); len(effects) > 0 {
+	if effects := testutil.Must(cluster.NewAdmin().PlanRecovery(t.Context(), &sequencerapi.RecoveryRequest{}, false)); len(effects) > 0 {
 		t.Errorf("a repeated recovery has the effects %q, expected none", effects)
 	}
 }
@@ -393,7 +393,7 @@ func TestRejectedRecoveryChangesNothing(t *testing.T) {
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Mirrors[4])), "reader-2")
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Readers[1])), "mirror-5")
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Replicas[0])), "names no reader or mirror")
-	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequenceradmin.RecoveryRequest{OmittedNodes: silent.OmittedNodes, CloseLog: 2}), "the latest known log is 1")
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequencerapi.RecoveryRequest{OmittedNodes: silent.OmittedNodes, CloseLog: 2}), "the latest known log is 1")
 	requireErrorText(t, runRecovery(lastLogService, silent), "allows no log number above 1")
 	requireErrorText(t, runRecovery(laterLogService, silent), "add --close-log 2")
 	if status := leader.Status(); leader.GetSequencer().Replica().Status().Applied != appliedIndex && status.Leader || status.Size != 0 || !status.Halted {

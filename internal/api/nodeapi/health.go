@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -65,7 +64,7 @@ func (h *Health) addProblem(severity Severity, format string, arguments ...any) 
 // assessed, because a mirror reports only on itself.
 func AssessHealth(statuses []Status) *Health {
 	health := new(Health)
-	for _, role := range []config.Role{config.RoleSequencer, config.RoleShard, config.RoleReader, config.RoleFrontend} {
+	for _, role := range []Role{RoleSequencer, RoleShard, RoleReader, RoleFrontend} {
 		health.assessRole(role, slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role }))
 	}
 	for _, status := range statuses {
@@ -77,7 +76,7 @@ func AssessHealth(statuses []Status) *Health {
 }
 
 // CheckRoleOfCA returns why no node of role does its part of an issuance by the CA with id, or nil.
-func CheckRoleOfCA(statuses []Status, role config.Role, id mtc.TrustAnchorID) error {
+func CheckRoleOfCA(statuses []Status, role Role, id mtc.TrustAnchorID) error {
 	var health Health
 	health.assessRole(role, slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role || status.CAID != id }))
 	if len(health.Problems) == 0 {
@@ -87,7 +86,7 @@ func CheckRoleOfCA(statuses []Status, role config.Role, id mtc.TrustAnchorID) er
 }
 
 // assessRole adds an outage if none of nodes can issue, and otherwise a fault for each Raft group without a leader and each CA without a reader.
-func (h *Health) assessRole(role config.Role, nodes []Status) {
+func (h *Health) assessRole(role Role, nodes []Status) {
 	severity := SeverityOutage
 	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node Status) bool { return node.CanIssue() && !node.StoresNoAccounts }) {
 		severity = SeverityFault

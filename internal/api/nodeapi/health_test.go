@@ -4,16 +4,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"heliotrope.example/mtca/internal/config"
 )
 
 // newHealthyCluster returns a cluster in which each first replica leads, and shard-2 stores no accounts.
 func newHealthyCluster() (statuses []Status) {
 	for name := range strings.FieldsSeq("sequencer-1 sequencer-2 shard-1-1 shard-1-2 shard-2-1 frontend-1 frontend-2 reader-1 reader-2") {
 		role, _, _ := strings.Cut(name, "-")
-		status := Status{Name: name, Role: config.Role(role), PID: 1, RoleStatus: RoleStatus{Ready: true}}
-		if status.Role == config.RoleSequencer || status.Role == config.RoleShard {
+		status := Status{Name: name, Role: Role(role), PID: 1, RoleStatus: RoleStatus{Ready: true}}
+		if status.Role == RoleSequencer || status.Role == RoleShard {
 			status.Group, status.Leader = name[:len(name)-2], strings.HasSuffix(name, "-1")
 			status.StoresNoAccounts = status.Group == "shard-2"
 		}

@@ -11,8 +11,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -23,9 +22,9 @@ const maxStatusBytes = 16 << 20
 
 // Status is the JSON document at /status.
 type Status struct {
-	Name  string      `json:"name"`
-	Role  config.Role `json:"role"`
-	Group string      `json:"group"`
+	Name  string `json:"name"`
+	Role  Role   `json:"role"`
+	Group string `json:"group"`
 	// CAID is set for a sequencer replica or reader, if the cluster has several CAs.
 	CAID    mtc.TrustAnchorID `json:"ca_id,omitzero"`
 	Version string            `json:"version"`
@@ -154,11 +153,11 @@ const (
 	Recover admin.Operation[RecoveryRequest, RecoveryReply] = "recover"
 )
 
-// RecoveryRequest holds the options of a recovery. A shard accepts none of sequenceradmin.RecoveryRequest.
+// RecoveryRequest holds the options of a recovery. A shard accepts none of sequencerapi.RecoveryRequest.
 type RecoveryRequest struct {
 	// UntilIndex, unless it is 0, is the last Raft entry to keep.
-	UntilIndex uint64                         `json:"until_index,omitzero"`
-	Sequencer  sequenceradmin.RecoveryRequest `json:"sequencer,omitzero"`
+	UntilIndex uint64                       `json:"until_index,omitzero"`
+	Sequencer  sequencerapi.RecoveryRequest `json:"sequencer,omitzero"`
 }
 
 // RecoveryReply holds sentences for the operator. It has none if the group needs no recovery.

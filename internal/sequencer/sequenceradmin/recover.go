@@ -23,16 +23,6 @@ const (
 	maxSurveyedLogs = 16
 )
 
-// RecoveryRequest holds the options of `mtca admin recover`.
-type RecoveryRequest struct {
-	// OmittedNodes holds the readers and mirrors without which the sequencer continues: reader-N, mirror-N or a mirror's ID.
-	OmittedNodes []string `json:"omitted_nodes,omitempty"`
-	// CloseLog, unless it is 0, closes the logs up to this number even if the sequencer has not halted.
-	CloseLog uint16 `json:"close_log,omitzero"`
-	// DismissClaim ends a halt that rests only on a mirror's unsigned pending size, and continues the log.
-	DismissClaim bool `json:"dismiss_claim,omitzero"`
-}
-
 // sources holds the nodes that a recovery reads from, and waives the others.
 type sources struct {
 	readers []namedReader
@@ -130,7 +120,7 @@ func (s *Service) surveySources(ctx context.Context, selected *sources, firstLog
 
 // PlanRecovery returns the effects of Recover as sentences, or none if the sequencer needs no recovery. It changes nothing.
 // needsOverride means that the Raft group has no leader before the caller's override.
-func (s *Service) PlanRecovery(ctx context.Context, request *RecoveryRequest, needsOverride bool) (effects []string, err error) {
+func (s *Service) PlanRecovery(ctx context.Context, request *sequencerapi.RecoveryRequest, needsOverride bool) (effects []string, err error) {
 	selected, err := s.selectSources(request.OmittedNodes)
 	if err != nil {
 		return nil, err
@@ -176,7 +166,7 @@ func (s *Service) PlanRecovery(ctx context.Context, request *RecoveryRequest, ne
 	return append(effects, s.describeClosing(isClosing, max(lastLog, request.CloseLog))), nil
 }
 
-func planDismissal(status *sequencerapi.HistoryStatus, request *RecoveryRequest) (effects []string, err error) {
+func planDismissal(status *sequencerapi.HistoryStatus, request *sequencerapi.RecoveryRequest) (effects []string, err error) {
 	if !sequencerapi.IsUnsignedClaim(status.HaltReason) || request.CloseLog > 0 {
 		return nil, fmt.Errorf("%w: --dismiss-claim needs a halt for a mirror's unsigned claim, and no --close-log; the reason of the halt is %q", rpc.ErrRejected, status.HaltReason)
 	}
@@ -205,7 +195,7 @@ func (s *Service) describeClosing(isCertain bool, lastLog uint16) string {
 
 // Recover brings the sequencer to a checked history, and returns the results as sentences. Without DismissClaim it
 // never continues a log for which the sequencer has halted. After an error it may be repeated.
-func (s *Service) Recover(ctx context.Context, request *RecoveryRequest) (results []string, err error) {
+func (s *Service) Recover(ctx context.Context, request *sequencerapi.RecoveryRequest) (results []string, err error) {
 	selected, err := s.selectSources(request.OmittedNodes)
 	if err != nil {
 		return nil, err

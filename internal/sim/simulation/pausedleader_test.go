@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -211,7 +211,7 @@ func TestPausedSequencerLeaderSignsNoSecondRoot(t *testing.T) {
 				c.sequencers.hasLostData = true
 				r.servedSizes[1] = r.getCosignedSize(1)
 				c.runUntil(recoveryTimeout, func() bool { return !c.sequencers.findLeader().Process().IsPaused() })
-				if _, err := r.operator.Recover(t.Context(), new(sequenceradmin.RecoveryRequest)); err != nil {
+				if _, err := r.operator.Recover(t.Context(), new(sequencerapi.RecoveryRequest)); err != nil {
 					c.report("liveness", "recover fails: %v", err)
 				}
 				r.observeClosedLogs(c.sequencers.findLeader())

@@ -449,7 +449,7 @@ func (r *rollbackRun) endHalt(haltedLog uint16) error {
 		}
 	}
 	r.logger.Info("recover")
-	request := new(sequenceradmin.RecoveryRequest)
+	request := new(sequencerapi.RecoveryRequest)
 	_, err := r.operator.PlanRecovery(context.Background(), request, false)
 	if err == nil {
 		var results []string

@@ -1,14 +1,13 @@
-package nodeapi
+package config
 
 import (
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/secretfile"
 )
 
 // NewAdminClient returns a client for the node, on this machine, whose node file is at path.
 func NewAdminClient(path string) (*admin.Client, error) {
-	settings, err := config.LoadNodeFile(path) // The node must learn of a reload with a damaged cluster file.
+	settings, err := LoadNodeFile(path) // The node must learn of a reload with a damaged cluster file.
 	if err != nil {
 		return nil, err
 	}
