@@ -30,7 +30,7 @@ func (k kind) getAddress(index int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 128 + k.number, byte((index + 1) >> 8), byte(index + 1)})
 }
 
-// listKinds returns the kinds by name. docs/development/testing.md describes them.
+// listKinds returns the kinds by name.
 func listKinds() map[string]kind {
 	kinds := map[string]kind{}
 	add := func(name string, connectionCount int, protocol protocol, prepare, run func(context.Context, *connection) error) {
