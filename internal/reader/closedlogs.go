@@ -18,8 +18,8 @@ var errEventsReplaced = errors.New("the sequencer has events of a closed log tha
 
 // reconcileClosedLogs compares the stored events of the logs that head has closed with the sequencer's, once in each process.
 // It continues after an error.
-func (r *Reader) reconcileClosedLogs(head *sequencerapi.Head) error {
-	stored, closedEnd := r.view.Load().head, sequencerapi.GetFirstEvent(uint16(len(head.Logs)))
+func (f *follower) reconcileClosedLogs(head *sequencerapi.Head) error {
+	stored, closedEnd := f.views.current.Load().head, sequencerapi.GetFirstEvent(uint16(len(head.Logs)))
 	end := min(stored.NextEvent, closedEnd)
 	listDifference := func(events, others []sequencerapi.Event) []sequencerapi.Event {
 		return slices.DeleteFunc(slices.Clone(events), func(event sequencerapi.Event) bool {
@@ -27,23 +27,23 @@ func (r *Reader) reconcileClosedLogs(head *sequencerapi.Head) error {
 			return equalCount > 0 || isEventExpired(head.Logs, &event) || isEventExpired(stored.Logs, &event)
 		})
 	}
-	progress := &r.closedLogProgress
+	progress := &f.closedLogProgress
 	progress.end = max(progress.end, sequencerapi.GetFirstEvent(1))
 	for received := new(sequencerapi.EventList); progress.end < end; {
 		var err error
 		if received.Next <= progress.end { // One list of the sequencer spans many stored ones.
-			if received, err = r.fetchEventList(progress.end, end); err != nil {
+			if received, err = f.client.fetchEventList(progress.end, end); err != nil {
 				return err
 			}
 		}
-		own, err := r.readStoredEvents(progress.end, received.Next)
+		own, err := f.storage.readEvents(progress.end, received.Next)
 		if err != nil {
 			return err
 		} else if own.Next <= progress.end {
 			return errStorageLost
 		}
 		eventCount := sort.Search(len(received.Events), func(i int) bool { return received.Events[i].Position >= own.Next })
-		if err := r.repeatRevocations(listDifference(own.Events, received.Events[:eventCount]), stored.Logs); err != nil {
+		if err := f.repeatRevocations(listDifference(own.Events, received.Events[:eventCount]), stored.Logs); err != nil {
 			return err
 		}
 		progress.isMissingEvents = progress.isMissingEvents || len(listDifference(received.Events[:eventCount], own.Events)) > 0
@@ -54,7 +54,7 @@ func (r *Reader) reconcileClosedLogs(head *sequencerapi.Head) error {
 		return nil
 	}
 	// Recovery: the sequencer has committed every revocation of the file. If a crash undoes the deletion, the comparison is repeated.
-	if err := r.deleteEvents(); err != nil {
+	if err := f.storage.deleteEvents(); err != nil {
 		return err
 	}
 	progress.isMissingEvents = false
@@ -69,7 +69,7 @@ type closedLogProgress struct {
 
 // repeatRevocations sends the sequencer those of lost that block a key or revoke entries of logs. A later entry was not
 // certified, so another certificate may have its serial number.
-func (r *Reader) repeatRevocations(lost []sequencerapi.Event, logs []sequencerapi.LogHead) error {
+func (f *follower) repeatRevocations(lost []sequencerapi.Event, logs []sequencerapi.LogHead) error {
 	var repeated []sequencerapi.Event
 	for _, event := range lost {
 		var certifiedEnd mtc.Serial
@@ -84,19 +84,10 @@ func (r *Reader) repeatRevocations(lost []sequencerapi.Event, logs []sequencerap
 		}
 	}
 	for chunk := range slices.Chunk(repeated, sequencerapi.MaxRunEntries) {
-		r.config.Logger.Warn("repeating revocations of a closed log that the sequencer has lost", "count", len(chunk))
-		if _, err := callSequencer(r, sequencerapi.RepeatRevocations, &sequencerapi.EventList{Events: chunk}); err != nil {
+		f.config.Logger.Warn("repeating revocations of a closed log that the sequencer has lost", "count", len(chunk))
+		if _, err := callSequencer(f.client, sequencerapi.RepeatRevocations, &sequencerapi.EventList{Events: chunk}); err != nil {
 			return fmt.Errorf("repeating %d lost revocations; keep this reader's data directory, which may be their only copy: %w", len(chunk), err)
 		}
 	}
 	return nil
-}
-
-// fetchEventList returns the sequencer's first list of the events in [start, end).
-func (r *Reader) fetchEventList(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
-	list, err := callSequencer(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: start, End: end})
-	if err == nil && list.Next <= start {
-		return nil, fmt.Errorf("the sequencer has no events from position %#x", start)
-	}
-	return list, err
 }

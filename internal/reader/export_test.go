@@ -7,5 +7,5 @@ import (
 
 // DeriveSummary is the path of a status without a stored summary.
 func (r *Reader) DeriveSummary(serial mtc.Serial) (logstore.Summary, error) {
-	return r.deriveSummary(r.view.Load(), serial, false)
+	return r.deriveSummary(r.views.current.Load(), serial, false)
 }

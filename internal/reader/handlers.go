@@ -19,9 +19,9 @@ import (
 var errCatchingUp = fmt.Errorf("%w: the reader is catching up", rpc.ErrUnavailable)
 
 func (r *Reader) registerHandlers(mux *rpc.Mux) {
-	handleSerial(r, mux, readerapi.Prove, r.proofWaiters, r.proofJobs, true, (*view).proveInclusion)
-	handleSerial(r, mux, readerapi.GetBatch, r.proofWaiters, r.proofJobs, false, (*view).readBatch)
-	handleSerial(r, mux, readerapi.ProveLandmark, r.lookupWaiters, r.lookupJobs, true, func(v *view, serial mtc.Serial) (*readerapi.LandmarkProof, error) {
+	handleSerial(r, mux, readerapi.Prove, r.views.proofWaiters, r.proofJobs, true, (*view).proveInclusion)
+	handleSerial(r, mux, readerapi.GetBatch, r.views.proofWaiters, r.proofJobs, false, (*view).readBatch)
+	handleSerial(r, mux, readerapi.ProveLandmark, r.views.lookupWaiters, r.lookupJobs, true, func(v *view, serial mtc.Serial) (*readerapi.LandmarkProof, error) {
 		return v.proveLandmark(serial, r.config.Loop.Now())
 	})
 	readerapi.GetStatus.Handle(mux, r.handleGetStatus)
@@ -34,17 +34,17 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 
 	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
 	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {
-		head := r.view.Load().head
+		head := r.views.current.Load().head
 		head.CRLNumber = r.getHighestCRLNumber()
 		var err error
 		head.SealedTrees, err = r.seals.List()
 		reply(&head, err)
 	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
-		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.readStoredEvents(request.Start, request.End) })
+		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.storage.readEvents(request.Start, request.End) })
 	})
 	r.seals.Serve(mux, r.config.Loop)
-	logstore.Serve(mux, r.config.Loop, r.Store)
+	logstore.Serve(mux, r.config.Loop, r.storage.getStore)
 }
 
 func (r *Reader) runJobs(jobs <-chan func()) {
@@ -52,7 +52,7 @@ func (r *Reader) runJobs(jobs <-chan func()) {
 		select {
 		case job := <-jobs:
 			job()
-		case <-r.ctx.Done():
+		case <-r.client.ctx.Done():
 			return
 		}
 	}
@@ -64,11 +64,6 @@ func (r *Reader) selectQueue(localJobs chan<- func(), isArchived bool) chan<- fu
 		return r.archiveJobs
 	}
 	return localJobs
-}
-
-func (v *view) isArchived(serial mtc.Serial) bool {
-	tiles := v.logs[serial.LogNumber()-1].Tiles
-	return serial.Index() < tiles.FirstLocalIndex() && serial.Index() >= tiles.MinimumIndex()
 }
 
 // enqueueRead replies with the result of read, which may block on the disk. Except for expired data, a
@@ -93,38 +88,13 @@ func enqueueRead[Reply any](jobs chan<- func(), reply func(*Reply, error), read 
 	}
 }
 
-// checkViewAge returns for how long the view may have missed events, and an error if that exceeds readerapi.MaxViewAge.
-func (r *Reader) checkViewAge() (time.Duration, error) {
-	confirmationTime := r.confirmationTime.Load()
-	if confirmationTime == nil {
-		return 0, errCatchingUp
-	}
-	age := r.config.Loop.Monotonic() - *confirmationTime
-	if age > readerapi.MaxViewAge {
-		return age, fmt.Errorf("%w: the sequencer has not confirmed the reader's revocations for over %v", rpc.ErrUnavailable, readerapi.MaxViewAge)
-	}
-	return age, nil
-}
-
-// waitForView calls done, on any goroutine, with the first view that satisfies isCurrent, or else
-// with the latest one after the timeout of waiters.
-func (r *Reader) waitForView(waiters *eventloop.WaitQueue, isCurrent func(*view) bool, done func(*view)) {
-	if current := r.view.Load(); !current.ready || isCurrent(current) {
-		done(current)
-		return
-	}
-	r.config.Loop.Post(func() {
-		waiters.Wait(func() bool { return isCurrent(r.view.Load()) }, func(bool) { done(r.view.Load()) })
-	})
-}
-
 // handleSerial registers a method that reads about one certified entry. The frontend may know of the
 // entry a moment before the reader does.
 func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readerapi.SerialRequest, Reply],
 	waiters *eventloop.WaitQueue, jobs chan<- func(), readsTiles bool, read func(*view, mtc.Serial) (*Reply, error),
 ) {
 	method.Handle(mux, func(request *readerapi.SerialRequest, reply func(*Reply, error)) {
-		r.waitForView(waiters, func(v *view) bool { return v.hasSerial(request.Serial) }, func(v *view) {
+		r.views.waitUntil(waiters, func(v *view) bool { return v.hasSerial(request.Serial) }, func(v *view) {
 			if !v.hasSerial(request.Serial) {
 				reply(nil, fmt.Errorf("%w: the reader has not reached %s", rpc.ErrUnavailable, request.Serial.Describe()))
 				return
@@ -175,22 +145,34 @@ func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, re
 		reply(blocked, nil)
 	}
 	if request.AcceptsStale {
-		replyWithKeys(r.view.Load(), 0)
+		replyWithKeys(r.views.current.Load(), 0)
 		return
 	}
-	r.waitForView(r.keyWaiters, func(v *view) bool {
+	r.views.waitUntil(r.views.keyWaiters, func(v *view) bool {
 		return v.head.NextEvent >= request.MinEvent && (!request.Wait || len(listKeys(v)) > 0)
 	}, func(*view) {
-		age, err := r.checkViewAge()
+		age, err := r.views.checkAge()
 		if err != nil {
 			reply(nil, err)
 			return
 		}
-		v := r.view.Load() // at least as recent as age
+		v := r.views.current.Load() // at least as recent as age
 		if !v.ready || v.head.NextEvent < request.MinEvent {
 			reply(nil, errCatchingUp)
 			return
 		}
 		replyWithKeys(v, age)
 	})
+}
+
+// getHighestCRLNumber returns the highest number of a CRL or revocation list that the reader has, or had at its start.
+func (r *Reader) getHighestCRLNumber() uint64 {
+	number := r.crls.storedNumber
+	if crls := r.crls.current.Load(); crls != nil {
+		number = max(number, crls.number)
+	}
+	if list := r.lists.current.Load(); list != nil {
+		number = max(number, list.number)
+	}
+	return number
 }

@@ -15,10 +15,11 @@ import (
 func TestStalledReaderGivesNoStatusBeyondItsView(t *testing.T) {
 	loop := eventloop.New()
 	defer loop.Stop()
-	r := &Reader{config: Config{Loop: loop}, lookupWaiters: eventloop.NewWaitQueue(loop, time.Millisecond, 1)}
-	r.view.Store(&view{ready: true})
+	r := &Reader{config: Config{Loop: loop}}
+	r.views = viewPublisher{config: &r.config, lookupWaiters: eventloop.NewWaitQueue(loop, time.Millisecond, 1)}
+	r.views.current.Store(&view{ready: true})
 	for age, expected := range map[time.Duration]error{-time.Hour: nil, 2 * readerapi.MaxViewAge: rpc.ErrUnavailable} {
-		r.confirmationTime.Store(new(loop.Monotonic() - age))
+		r.views.confirmationTime.Store(new(loop.Monotonic() - age))
 		result := make(chan error, 1)
 		r.handleGetStatus(&readerapi.StatusRequest{Serial: mtc.NewSerial(1, 0)}, func(_ *readerapi.SerialStatus, err error) { result <- err })
 		if err := <-result; !errors.Is(err, expected) {
@@ -31,10 +32,11 @@ func TestReaderWhoseWriteHangsIsNotReady(t *testing.T) {
 	loop := eventloop.New()
 	defer loop.Stop()
 	r := &Reader{config: Config{Loop: loop}}
-	r.view.Store(&view{ready: true})
+	r.views = viewPublisher{config: &r.config}
+	r.views.current.Store(&view{ready: true})
 	for duration, expected := range map[time.Duration]bool{-time.Hour: true, 2 * maxCopyDuration: false} {
-		r.progress.startTime.Store(new(loop.Monotonic() - duration))
-		if isReady := r.Status().Ready; isReady != expected || (r.getPublicView() != nil) != expected {
+		r.views.progress.startTime.Store(new(loop.Monotonic() - duration))
+		if isReady := r.Status().Ready; isReady != expected || (r.views.getPublic() != nil) != expected {
 			t.Errorf("after a copy of %v, the reader is ready: %v, expected %v", duration, isReady, expected)
 		}
 	}

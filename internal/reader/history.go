@@ -16,8 +16,8 @@ func newRollbackError(format string, arguments ...any) error {
 
 // verifyHistory returns an error if head, a linearizable one, lacks something that the reader holds
 // of the current log. That happens if the reader's disk was absent during the sequencer's restore.
-func (r *Reader) verifyHistory(head *sequencerapi.Head) error {
-	stored, logNumber := r.view.Load().head, len(head.Logs)
+func (f *follower) verifyHistory(head *sequencerapi.Head) error {
+	stored, logNumber := f.views.current.Load().head, len(head.Logs)
 	if len(stored.Logs) < logNumber {
 		return nil
 	}
@@ -26,7 +26,7 @@ func (r *Reader) verifyHistory(head *sequencerapi.Head) error {
 		return newRollbackError("the sequencer's head (log %d, size %d, next event %#x) does not extend the reader's", logNumber, received.Size, head.NextEvent)
 	}
 	differing, err := stored.FindDifferingEvent(uint16(logNumber), func(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
-		return callSequencer(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: start, End: end})
+		return callSequencer(f.client, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: start, End: end})
 	})
 	if differing != nil {
 		return newRollbackError("the sequencer's event at position %#x differs from the reader's", differing.Position)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
@@ -24,38 +25,52 @@ const (
 	cacheCertificate = "public, max-age=86400"
 )
 
-// Serve is the publichttp.Handler of the CA prefix URL. It routes the paths of mtc-tlog, "Serving
-// Issuance Logs", and those of docs/design/log.md.
-func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
+// httpHandler serves the public endpoints.
+type httpHandler struct {
+	config      *Config
+	ca          *mtc.CA
+	client      *sequencerClient
+	storage     *diskStorage
+	views       *viewPublisher
+	crls        *crlCopier
+	lists       *revocationListCopier
+	sealedSizes *sealedSizeQueries
+
+	stored        atomic.Pointer[storedView] // nil while the current view is ready
+	revokedRanges atomic.Pointer[revokedRangeDocument]
+}
+
+// route selects the handler of a path below the CA prefix URL.
+func (h *httpHandler) route(request publichttp.Request) publichttp.Response {
 	switch name, isCRL := strings.CutPrefix(request.Path, "/crl/"); {
 	case isCRL:
-		return r.serveCRL(name)
+		return h.crls.serve(name)
 	case request.Path == "/ca.der":
-		return publichttp.NewResponse("application/pkix-cert", cacheCertificate, r.config.CACertificate)
+		return publichttp.NewResponse("application/pkix-cert", cacheCertificate, h.config.CACertificate)
 	case request.Path == "/revoked-ranges":
-		return r.serveRevokedRanges()
+		return h.serveRevokedRanges()
 	}
 	digits, _, hasResource := strings.Cut(strings.TrimPrefix(request.Path, "/"), "/")
 	number, err := mtc.ParseDecimal(digits)
-	if last := r.ca.MaxSerial.LogNumber(); !hasResource || err != nil || number == 0 || number > uint64(last) {
+	if last := h.ca.MaxSerial.LogNumber(); !hasResource || err != nil || number == 0 || number > uint64(last) {
 		return publichttp.NewError(http.StatusNotFound, "the path does not start with a log number from 1 to "+strconv.Itoa(int(last)))
 	}
 	request.Path = request.Path[1+len(digits):]
-	return r.serveLog(uint16(number), request)
+	return h.serveLog(uint16(number), request)
 }
 
 // serveLog serves the paths below the prefix URL of a log number that the CA may use.
-func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
-	current, path := r.getPublicView(), request.Path
+func (h *httpHandler) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
+	current, path := h.views.getPublic(), request.Path
 	switch {
 	case strings.HasPrefix(path, mirrorapi.PathSealedSize):
-		return r.serveSealedSize(logNumber, path)
+		return h.sealedSizes.serve(logNumber, path)
 	case path == "/revocations", path == "/revocations/header":
-		return r.serveRevocationList(path == "/revocations/header")
+		return h.lists.serve(path == "/revocations/header")
 	case path == "/revoked-ranges":
-		return r.serveRevokedRanges()
+		return h.serveRevokedRanges()
 	case strings.HasPrefix(path, "/tile/"), strings.HasPrefix(path, tilehttp.ConsistencyPathPrefix):
-		return r.serveImmutable(logNumber, request)
+		return h.serveImmutable(logNumber, request)
 	case current == nil:
 		return newCatchingUpError()
 	case int(logNumber) > len(current.logs):
@@ -65,7 +80,7 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 	case path == "/checkpoint":
 		return serveCheckpoint(&current.head.Logs[logNumber-1])
 	case path == "/landmarks":
-		return r.serveLandmarks(current, log)
+		return h.serveLandmarks(current, log)
 	case strings.HasPrefix(path, landmarkproof.PathPrefix):
 		return log.proofHandler(request)
 	}
@@ -73,9 +88,9 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 }
 
 // serveImmutable serves tiles and consistency proofs, also from a view that may be outdated.
-func (r *Reader) serveImmutable(logNumber uint16, request publichttp.Request) publichttp.Response {
-	current := r.view.Load()
-	if stored := r.stored.Load(); !current.ready && stored != nil {
+func (h *httpHandler) serveImmutable(logNumber uint16, request publichttp.Request) publichttp.Response {
+	current := h.views.current.Load()
+	if stored := h.stored.Load(); !current.ready && stored != nil {
 		current = &stored.view
 	} else if !current.ready {
 		return newCatchingUpError()
@@ -86,21 +101,21 @@ func (r *Reader) serveImmutable(logNumber uint16, request publichttp.Request) pu
 	case !current.ready:
 		return newCatchingUpError()
 	case isBeyond:
-		return r.serveBeyondView(logNumber, request)
+		return h.serveBeyondView(logNumber, request)
 	}
 	return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 }
 
 // serveBeyondView answers a request for a tile or consistency proof that the reader lacked at its arrival. Another
 // reader may have published it, so only a linearizable head shows that it does not exist.
-func (r *Reader) serveBeyondView(logNumber uint16, request publichttp.Request) publichttp.Response {
-	if _, err := r.checkViewAge(); err != nil {
+func (h *httpHandler) serveBeyondView(logNumber uint16, request publichttp.Request) publichttp.Response {
+	if _, err := h.views.checkAge(); err != nil {
 		return newCatchingUpError()
 	}
-	query, _ := r.joinSealedSizeQuery(headQueryKey, mirrorapi.Nonce{}, false)
+	query, _ := h.sealedSizes.join(headQueryKey, mirrorapi.Nonce{}, false)
 	switch hasResponse := query.awaitReply(); {
-	case !tilehttp.IsBeyondSize(request.Path, r.view.Load().getSize(logNumber)):
-		return r.serveImmutable(logNumber, request)
+	case !tilehttp.IsBeyondSize(request.Path, h.views.current.Load().getSize(logNumber)):
+		return h.serveImmutable(logNumber, request)
 	case hasResponse && tilehttp.IsBeyondSize(request.Path, (&view{head: *query.head}).getSize(logNumber)):
 		return publichttp.NewError(http.StatusNotFound, "the resource is beyond the log's checkpoint")
 	}
@@ -136,11 +151,11 @@ type landmarkDocument struct {
 }
 
 // serveLandmarks lists the landmarks back to the newest that expired over logstore.LandmarkClockTolerance ago (mtc-tlog, "Landmarks").
-func (r *Reader) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
-	if r.config.Loop.CheckClock() != nil {
+func (h *httpHandler) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
+	if h.config.Loop.CheckClock() != nil {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader's clock is not confirmed")
 	}
-	now := r.config.Loop.Now().Add(-logstore.LandmarkClockTolerance)
+	now := h.config.Loop.Now().Add(-logstore.LandmarkClockTolerance)
 	first, last := v.events.FindExpiredLandmark(log.Number, now.Unix()).Number, v.events.GetLatestLandmark(log.Number).Number
 	document := log.landmarks.Load()
 	if document == nil || document.first != first || document.last != last {
@@ -156,12 +171,12 @@ type revokedRangeDocument struct {
 	body       []byte
 }
 
-func (r *Reader) serveRevokedRanges() publichttp.Response {
-	current := r.getPublicView()
+func (h *httpHandler) serveRevokedRanges() publichttp.Response {
+	current := h.views.getPublic()
 	if current == nil {
 		return newCatchingUpError()
 	}
-	document := r.revokedRanges.Load()
+	document := h.revokedRanges.Load()
 	if ranges := current.events.RevokedRanges; document == nil || document.rangeCount != len(ranges) {
 		var list mtc.RevokedRangeList
 		for _, revoked := range ranges {
@@ -172,20 +187,7 @@ func (r *Reader) serveRevokedRanges() publichttp.Response {
 			return publichttp.NewError(http.StatusInternalServerError, err.Error())
 		}
 		document = &revokedRangeDocument{len(ranges), body}
-		r.revokedRanges.Store(document)
+		h.revokedRanges.Store(document)
 	}
 	return publichttp.NewResponse("application/json", cacheMutable, document.body)
-}
-
-func (r *Reader) serveCRL(name string) publichttp.Response {
-	digits, hasSuffix := strings.CutSuffix(name, ".crl")
-	partition, err := mtc.ParseDecimal(digits)
-	if !hasSuffix || err != nil || partition >= sequencerapi.CRLPartitionCount {
-		return publichttp.NewError(http.StatusNotFound, "CRLs are named 0.crl to "+strconv.Itoa(sequencerapi.CRLPartitionCount-1)+".crl")
-	}
-	crls := r.crls.Load()
-	if crls == nil {
-		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
-	}
-	return publichttp.NewResponse("application/pkix-crl", cacheMutable, crls.partitions[partition])
 }

@@ -19,7 +19,7 @@ const (
 )
 
 func (r *Reader) handleListLandmarks(_ *rpc.Empty, reply func(*readerapi.Landmarks, error)) {
-	v := r.view.Load()
+	v := r.views.current.Load()
 	if !v.ready {
 		reply(nil, errCatchingUp)
 		return
@@ -38,7 +38,7 @@ func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*read
 		isCurrent := func(v *view) bool {
 			return err == nil && v.head.NextEvent >= head.NextEvent && (v.hasSerial(serial) || !(&view{ready: true, head: *head}).hasSerial(serial))
 		}
-		r.waitForView(r.lookupWaiters, func(v *view) bool { return err != nil || isCurrent(v) }, func(v *view) {
+		r.views.waitUntil(r.views.lookupWaiters, func(v *view) bool { return err != nil || isCurrent(v) }, func(v *view) {
 			switch {
 			case !v.ready:
 				reply(nil, errCatchingUp)
@@ -52,7 +52,7 @@ func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*read
 }
 
 func (r *Reader) handleGetEntry(request *readerapi.EntryRequest, reply func(*readerapi.EntryReport, error)) {
-	switch v, serial := r.view.Load(), request.Serial; {
+	switch v, serial := r.views.current.Load(), request.Serial; {
 	case !v.ready:
 		reply(nil, errCatchingUp)
 	case !v.hasSerial(serial):

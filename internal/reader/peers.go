@@ -19,29 +19,29 @@ import (
 
 const peerTimeout = time.Second
 
-// confirmWithPeers makes the view ready if the other readers confirm it. Only the follower calls it.
-func (r *Reader) confirmWithPeers() error {
-	next := *r.view.Load()
-	if next.ready || r.isStorageLost() || r.checkProgress() != nil {
+// confirmWithPeers makes the view ready if the other readers confirm it.
+func (f *follower) confirmWithPeers() error {
+	next := *f.views.current.Load()
+	if next.ready || f.storage.isLost() || f.views.checkProgress() != nil {
 		return nil
 	}
-	readers := r.config.ListReaders()
+	readers := f.config.ListReaders()
 	states, digest := callReaders(readers, readerapi.GetPublishedState, peerTimeout), next.computeDigest()
 	if len(states) == 0 || 2*(len(states)+1) <= len(readers) ||
 		slices.ContainsFunc(states, func(state *readerapi.PublishedState) bool { return state.Digest != digest }) {
 		return nil
 	}
-	if err := r.copyLogs(&next, next.head.Logs); err != nil { // It verifies the entries against the checkpoints.
+	if err := f.copyLogs(&next, next.head.Logs); err != nil { // It verifies the entries against the checkpoints.
 		return err
 	}
 	crlNumber := states[0].CRLNumber
 	if crlNumber != 0 && !slices.ContainsFunc(states, func(state *readerapi.PublishedState) bool { return state.CRLNumber != crlNumber }) {
-		r.loadCRLs(crlNumber)
+		f.crls.load(crlNumber)
 	}
-	r.copyPeerRevocationList(readers)
-	r.config.Logger.Warn("the sequencer is unreachable, and the other readers confirm this reader's data")
+	f.lists.copyFromPeers(readers)
+	f.config.Logger.Warn("the sequencer is unreachable, and the other readers confirm this reader's data")
 	next.head.LandmarkInterval, next.ready = states[0].LandmarkInterval, true
-	r.publishView(next)
+	f.views.publish(next)
 	return nil
 }
 
@@ -62,33 +62,22 @@ func callReaders[Reply any](readers []rpc.Caller, method *rpc.Method[rpc.Empty, 
 	return replies
 }
 
-// copyPeerRevocationList takes the newest list of the ready readers, unless the sequencer has supplied one.
-func (r *Reader) copyPeerRevocationList(readers []rpc.Caller) {
-	var newest *revocationList
-	for _, reply := range callReaders(readers, readerapi.GetRevocationList, callTimeout) {
-		if list, err := r.parseRevocationList(reply.Document); err == nil && (newest == nil || list.number > newest.number) {
-			newest = list
-		}
-	}
-	r.revocationList.CompareAndSwap(nil, newest)
-}
-
 func (r *Reader) handleGetPublishedState(_ *rpc.Empty, reply func(*readerapi.PublishedState, error)) {
-	current := r.getPublicView()
+	current := r.views.getPublic()
 	if current == nil {
 		reply(nil, errCatchingUp)
 		return
 	}
 	state := &readerapi.PublishedState{Digest: current.computeDigest(), LandmarkInterval: current.head.LandmarkInterval}
-	if crls := r.crls.Load(); crls != nil {
+	if crls := r.crls.current.Load(); crls != nil {
 		state.CRLNumber = crls.number
 	}
 	reply(state, nil)
 }
 
 func (r *Reader) handleGetRevocationList(_ *rpc.Empty, reply func(*readerapi.RevocationList, error)) {
-	list := r.revocationList.Load()
-	if list == nil || r.getPublicView() == nil {
+	list := r.lists.current.Load()
+	if list == nil || r.views.getPublic() == nil {
 		reply(nil, errCatchingUp)
 		return
 	}

@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -43,66 +41,23 @@ type Config struct {
 	Registerer    prometheus.Registerer // may be nil
 }
 
-// Reader is a running reader. All methods are safe for concurrent use.
+// Reader is a running reader. It responds to RPCs from the current view. All methods are safe for concurrent use.
 type Reader struct {
 	config   Config
-	ca       *mtc.CA
-	verifier *mtc.Verifier
+	client   sequencerClient
+	views    viewPublisher
+	storage  diskStorage
 	seals    *logstore.SealStore
+	crls     crlCopier
+	lists    revocationListCopier
+	follower follower
+	public   httpHandler
 
-	// The follower replaces store and events under storageMutex, which other writers hold.
-	storageMutex  sync.Mutex
-	isStorageOpen bool
-	store         atomic.Pointer[logstore.Store]
-	events        atomic.Pointer[logstore.EventFile]
-	// readOnlyEvents replaces events while that is nil. Only startStorage sets it.
-	readOnlyEvents *logstore.ReadOnlyEventFile
+	// Proofs for issuance have their own workers, so that no other request delays them.
+	proofJobs, lookupJobs, archiveJobs chan func()
 
-	view            atomic.Pointer[view]       // replaced by the follower only
-	readyView       atomic.Pointer[view]       // the last one that was ready
-	stored          atomic.Pointer[storedView] // nil while view is ready
-	viewChanges     chan struct{}              // wakes followSummaries
-	progress        copyProgress
-	revocations     revocationTable
-	crls            atomic.Pointer[crlSet]
-	revocationList  atomic.Pointer[revocationList]
-	crlNumber       atomic.Uint64         // the latest that the sequencer has announced
-	storedCRLNumber uint64                // of the CRLs that were on the disk at the start, or 0
-	failure         atomic.Pointer[error] // of the follower's last step; nil after a success
-	sealedSizes     sealedSizeQueries
-
-	// confirmationTime is the monotonic time of the request for the last head that is completely copied, or nil.
-	confirmationTime atomic.Pointer[time.Duration]
-
-	closedLogProgress closedLogProgress // belongs to the follower
-	revokedRanges     atomic.Pointer[revokedRangeDocument]
-
-	// Proofs for issuance have their own queue and workers, so that no other request delays them.
-	proofWaiters, lookupWaiters, keyWaiters *eventloop.WaitQueue
-	proofJobs, lookupJobs, archiveJobs      chan func()
-
-	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-}
-
-// view is an immutable snapshot of what the reader holds on its disk.
-type view struct {
-	// ready is set once the reader has reached its floor: the head that the sequencer had after the
-	// reader's start (I7). See also confirmWithPeers. Until then the reader publishes only its storedView.
-	ready     bool
-	head      sequencerapi.Head
-	logs      []*publishedLog // parallel to head.Logs once ready
-	events    logstore.EventIndex
-	lastEvent *sequencerapi.Event // nil before the first
-}
-
-// publishedLog holds the per-log state of the HTTP endpoints.
-type publishedLog struct {
-	*logstore.Log
-	tileHandler  publichttp.Handler
-	proofHandler publichttp.Handler
-	landmarks    atomic.Pointer[landmarkDocument]
 }
 
 // Bounds of the requests of frontends that wait for data, and for a worker.
@@ -113,41 +68,59 @@ const (
 
 const archiveWorkerCount, maxQueuedArchiveJobs = 64, 4096
 
-// Start opens the reader's store, and follows the sequencer in the background.
-func Start(config Config) (r *Reader, err error) {
-	r = &Reader{
-		config:        config,
-		seals:         logstore.NewSealStore(config.Tiles.FS, config.Tiles.FS.PathJoin(config.Tiles.Directory, logstore.SealDirectoryName)),
-		sealedSizes:   sealedSizeQueries{next: make(map[uint16]*sealedSizeQuery)},
+func newReader(config Config, ca *mtc.CA, verifier *mtc.Verifier) *Reader {
+	r := &Reader{
+		config:      config,
+		client:      sequencerClient{caller: config.Sequencer},
+		seals:       logstore.NewSealStore(config.Tiles.FS, config.Tiles.FS.PathJoin(config.Tiles.Directory, logstore.SealDirectoryName)),
+		proofJobs:   make(chan func(), maxQueuedJobs),
+		lookupJobs:  make(chan func(), maxQueuedJobs),
+		archiveJobs: make(chan func(), maxQueuedArchiveJobs),
+	}
+	r.views = viewPublisher{
+		config:        &r.config,
+		changes:       make(chan struct{}, 1),
 		proofWaiters:  eventloop.NewWaitQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
 		lookupWaiters: eventloop.NewWaitQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
 		keyWaiters:    eventloop.NewWaitQueue(config.Loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
-		viewChanges:   make(chan struct{}, 1),
-		proofJobs:     make(chan func(), maxQueuedJobs),
-		lookupJobs:    make(chan func(), maxQueuedJobs),
-		archiveJobs:   make(chan func(), maxQueuedArchiveJobs),
 	}
-	if r.ca, err = mtc.ParseCACertificate(config.CACertificate); err != nil {
+	r.storage = diskStorage{config: &r.config, client: &r.client, views: &r.views}
+	r.crls = crlCopier{config: &r.config, client: &r.client, storage: &r.storage}
+	r.lists = revocationListCopier{config: &r.config, client: &r.client, views: &r.views, verifier: verifier}
+	r.follower = follower{config: &r.config, ca: ca, verifier: verifier, client: &r.client, storage: &r.storage, views: &r.views, crls: &r.crls, lists: &r.lists}
+	r.public = httpHandler{
+		config: &r.config, ca: ca, client: &r.client, storage: &r.storage, views: &r.views, crls: &r.crls, lists: &r.lists,
+		sealedSizes: &sealedSizeQueries{client: &r.client, next: make(map[uint16]*sealedSizeQuery)},
+	}
+	return r
+}
+
+// Start opens the reader's store, and follows the sequencer in the background.
+func Start(config Config) (*Reader, error) {
+	ca, err := mtc.ParseCACertificate(config.CACertificate)
+	if err != nil {
 		return nil, fmt.Errorf("CA certificate: %w", err)
 	}
-	if r.verifier, err = mtc.NewVerifier(r.ca.ID, r.ca.PublicKey); err != nil {
+	verifier, err := mtc.NewVerifier(ca.ID, ca.PublicKey)
+	if err != nil {
 		return nil, err
 	}
+	r := newReader(config, ca, verifier)
 	if _, err := r.seals.List(); err != nil {
 		return nil, err
 	}
-	if err := r.startStorage(); err != nil {
+	if err := r.storage.start(); err != nil {
 		return nil, err
 	}
-	if stored, err := r.Store().ReadCRLs(); err == nil { // loadCRLs reports an error.
-		r.storedCRLNumber = stored.Number
+	if stored, err := r.storage.getStore().ReadCRLs(); err == nil { // crlCopier.load reports an error.
+		r.crls.storedNumber = stored.Number
 	}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.client.ctx, r.cancel = context.WithCancel(context.Background())
 	r.registerHandlers(config.Mux)
 	r.registerMetrics()
-	r.goroutines.Go(r.followSequencer)
-	r.goroutines.Go(r.followRevocationList)
-	r.goroutines.Go(r.followStoredView)
+	r.goroutines.Go(r.follower.followSequencer)
+	r.goroutines.Go(r.lists.follow)
+	r.goroutines.Go(r.public.followStoredView)
 	r.goroutines.Go(r.runMaintenance)
 	r.goroutines.Go(r.followSummaries)
 	for range max(2, runtime.GOMAXPROCS(0)) {
@@ -162,16 +135,25 @@ func Start(config Config) (r *Reader, err error) {
 	return r, nil
 }
 
+// Serve is the publichttp.Handler of the CA prefix URL. It routes the paths of mtc-tlog, "Serving
+// Issuance Logs", and those of docs/design/log.md.
+func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
+	return r.public.route(request)
+}
+
+// Store returns the reader's log store. The reader may close and replace it.
+func (r *Reader) Store() *logstore.Store { return r.storage.getStore() }
+
 // GetLandmarkSize returns the size of the latest landmark of a log.
 func (r *Reader) GetLandmarkSize(logNumber uint16) uint64 {
-	return r.view.Load().events.GetLatestLandmark(logNumber).Size
+	return r.views.current.Load().events.GetLatestLandmark(logNumber).Size
 }
 
 // Close stops the reader. Requests in progress may fail.
 func (r *Reader) Close() error {
 	r.cancel()
 	r.goroutines.Wait()
-	return r.closeStorage()
+	return r.storage.close()
 }
 
 // Status describes a reader.
@@ -189,20 +171,20 @@ type Status struct {
 
 // Status returns the reader's current status.
 func (r *Reader) Status() Status {
-	current := r.view.Load()
+	current := r.views.current.Load()
 	status := Status{Ready: current.ready, LogNumber: uint16(len(current.head.Logs))}
-	if err := r.checkProgress(); err != nil {
+	if err := r.views.checkProgress(); err != nil {
 		status.Ready, status.Error = false, err.Error()
-	} else if failure := r.failure.Load(); failure != nil {
+	} else if failure := r.views.failure.Load(); failure != nil {
 		status.Error = (*failure).Error()
-	} else if _, err := r.checkViewAge(); err != nil && r.confirmationTime.Load() != nil {
+	} else if _, err := r.views.checkAge(); err != nil && r.views.confirmationTime.Load() != nil {
 		status.Error = err.Error()
 	}
 	if status.LogNumber > 0 {
 		landmark := current.events.GetLatestLandmark(status.LogNumber)
 		status.Size, status.Landmark, status.LandmarkSize = current.getSize(status.LogNumber), landmark.Number, landmark.Size
 	}
-	if crls := r.crls.Load(); crls != nil {
+	if crls := r.crls.current.Load(); crls != nil {
 		status.CRLNumber = crls.number
 	}
 	return status
@@ -223,14 +205,22 @@ func (r *Reader) registerMetrics() {
 	})
 }
 
-// getSize returns the certified size of a log, which is 0 for an unknown one.
-func (v *view) getSize(logNumber uint16) uint64 {
-	if logNumber == 0 || int(logNumber) > len(v.head.Logs) {
-		return 0
+// runMaintenance does the work that must not delay followSequencer, until the reader closes.
+func (r *Reader) runMaintenance() {
+	for delay := maintenanceInterval; r.client.sleepWhileOpen(delay); {
+		delay = maintenanceInterval
+		if err := r.crls.copyAnnounced(); err != nil {
+			r.config.Logger.Debug("copying the CRLs failed; retrying", "error", err)
+		}
+		if err := r.storage.compactEvents(); err != nil && r.client.ctx.Err() == nil {
+			r.config.Logger.Warn("removing expired revocations from the disk failed", "error", err)
+		}
+		if !r.storage.getStore().NeedsRepair() {
+			continue
+		}
+		if err := r.storage.repairStore(); err != nil {
+			r.config.Logger.Error("repairing the log store failed; retrying", "error", err)
+			delay = callTimeout
+		}
 	}
-	return v.head.Logs[logNumber-1].Size
-}
-
-func (v *view) hasSerial(serial mtc.Serial) bool {
-	return v.ready && serial.Index() < v.getSize(serial.LogNumber())
 }

@@ -21,24 +21,24 @@ type copyProgress struct {
 	writeFailure atomic.Pointer[error]         // from a failure of the disk until a copy succeeds
 }
 
-// trackCopy is copyHead with a record in r.progress.
-func (r *Reader) trackCopy(head *sequencerapi.Head) (isComplete bool, err error) {
-	r.progress.startTime.Store(new(r.config.Loop.Monotonic()))
-	defer r.progress.startTime.Store(nil)
-	if isComplete, err = r.copyHead(head); err == nil {
-		r.progress.writeFailure.Store(nil)
+// trackCopy is copyHead with a record in copyProgress.
+func (f *follower) trackCopy(head *sequencerapi.Head) (isComplete bool, err error) {
+	f.views.progress.startTime.Store(new(f.config.Loop.Monotonic()))
+	defer f.views.progress.startTime.Store(nil)
+	if isComplete, err = f.copyHead(head); err == nil {
+		f.views.progress.writeFailure.Store(nil)
 	} else if isDiskFailure(err) {
-		r.progress.writeFailure.Store(new(err))
+		f.views.progress.writeFailure.Store(new(err))
 	}
 	return isComplete, err
 }
 
 // checkProgress returns why the reader cannot store the sequencer's head, or nil.
-func (r *Reader) checkProgress() error {
-	if failure := r.progress.writeFailure.Load(); failure != nil {
+func (p *viewPublisher) checkProgress() error {
+	if failure := p.progress.writeFailure.Load(); failure != nil {
 		return *failure
 	}
-	if startTime := r.progress.startTime.Load(); startTime != nil && r.config.Loop.Monotonic()-*startTime > maxCopyDuration {
+	if startTime := p.progress.startTime.Load(); startTime != nil && p.config.Loop.Monotonic()-*startTime > maxCopyDuration {
 		return fmt.Errorf("the reader has been storing one head of the sequencer for over %v", maxCopyDuration)
 	}
 	return nil
@@ -51,12 +51,4 @@ func isDiskFailure(err error) bool {
 
 func isSequencerFailure(err error) bool {
 	return errors.Is(err, rpc.ErrUnavailable) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrNotLeader)
-}
-
-// getPublicView returns the view from which checkpoints, landmarks and revoked ranges may be served, or nil.
-func (r *Reader) getPublicView() *view {
-	if current := r.view.Load(); current.ready && r.checkProgress() == nil {
-		return current
-	}
-	return nil
 }

@@ -3,10 +3,14 @@ package reader
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/publichttp"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -35,18 +39,27 @@ func (l *revocationList) coversView(v *view) bool {
 	return count >= verify.MaxSignedLandmarks || landmarks[len(landmarks)-1].Number >= v.events.GetLatestLandmark(uint16(logCount)).Number
 }
 
-// followRevocationList copies each list until the reader closes. It has its own long poll and does not
+// revocationListCopier copies each revocationList of the sequencer, and serves the latest.
+type revocationListCopier struct {
+	config   *Config
+	client   *sequencerClient
+	views    *viewPublisher
+	verifier *mtc.Verifier
+	current  atomic.Pointer[revocationList]
+}
+
+// follow copies each list until the reader closes. It has its own long poll and does not
 // wait for the disk, so a list arrives about when the sequencer acknowledges the revocations in it.
-func (r *Reader) followRevocationList() {
+func (c *revocationListCopier) follow() {
 	for number := uint64(0); ; {
-		list, err := r.fetchRevocationList(number)
+		list, err := c.fetchList(number)
 		if err != nil {
-			r.config.Logger.Debug("copying the revocation list failed; retrying", "error", err)
-			if !r.sleepWhileOpen(retryDelay) {
+			c.config.Logger.Debug("copying the revocation list failed; retrying", "error", err)
+			if !c.client.sleepWhileOpen(retryDelay) {
 				return
 			}
 		} else if list != nil {
-			if previous := r.revocationList.Swap(list); previous != nil {
+			if previous := c.current.Swap(list); previous != nil {
 				close(previous.replaced)
 			}
 			number = list.number
@@ -54,22 +67,22 @@ func (r *Reader) followRevocationList() {
 	}
 }
 
-// fetchRevocationList returns a verified list with a higher number, or nil if the long poll times out.
-func (r *Reader) fetchRevocationList(number uint64) (*revocationList, error) {
+// fetchList returns a verified list with a higher number, or nil if the long poll times out.
+func (c *revocationListCopier) fetchList(number uint64) (*revocationList, error) {
 	var document []byte
 	for size := uint64(1); uint64(len(document)) < size; {
-		reply, err := callSequencer(r, sequencerapi.FetchRevocationList,
+		reply, err := callSequencer(c.client, sequencerapi.FetchRevocationList,
 			&sequencerapi.RevocationListRequest{Number: number, Offset: uint64(len(document))})
 		if err != nil || reply.Number == 0 {
 			return nil, err
 		}
 		document, size, number = append(document, reply.Part.Data...), reply.Part.Size, reply.Number
 	}
-	return r.parseRevocationList(document)
+	return c.parseList(document)
 }
 
-func (r *Reader) parseRevocationList(document []byte) (*revocationList, error) {
-	list, serials, err := verify.ParseRevocationHeader(r.verifier, document)
+func (c *revocationListCopier) parseList(document []byte) (*revocationList, error) {
+	list, serials, err := verify.ParseRevocationHeader(c.verifier, document)
 	if err != nil {
 		return nil, err
 	}
@@ -79,10 +92,10 @@ func (r *Reader) parseRevocationList(document []byte) (*revocationList, error) {
 	}, list.CheckSerials(serials)
 }
 
-// awaitRevocationList returns the current list, or nil. A landmark is signed just after it is allocated, so it waits for
+// awaitList returns the current list, or nil. A landmark is signed just after it is allocated, so it waits for
 // a list with the landmarks that the reader has published: a snapshot must verify a certificate that was downloaded before it.
-func (r *Reader) awaitRevocationList() *revocationList {
-	current, list := r.view.Load(), r.revocationList.Load()
+func (c *revocationListCopier) awaitList() *revocationList {
+	current, list := c.views.current.Load(), c.current.Load()
 	for range 2 { // The next list may have been started before the landmark.
 		if list == nil || list.coversView(current) {
 			break
@@ -93,13 +106,13 @@ func (r *Reader) awaitRevocationList() *revocationList {
 			case <-time.After(callTimeout):
 			}
 		})
-		list = r.revocationList.Load()
+		list = c.current.Load()
 	}
 	return list
 }
 
-func (r *Reader) serveRevocationList(isHeaderOnly bool) publichttp.Response {
-	switch list := r.awaitRevocationList(); {
+func (c *revocationListCopier) serve(isHeaderOnly bool) publichttp.Response {
+	switch list := c.awaitList(); {
 	case list == nil:
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the revocation list yet")
 	case isHeaderOnly:
@@ -107,4 +120,15 @@ func (r *Reader) serveRevocationList(isHeaderOnly bool) publichttp.Response {
 	default:
 		return publichttp.NewResponse(contentTypeBinary, cacheCheckpoint, list.header, list.serials)
 	}
+}
+
+// copyFromPeers takes the newest list of the ready readers, unless the sequencer has supplied one.
+func (c *revocationListCopier) copyFromPeers(readers []rpc.Caller) {
+	var newest *revocationList
+	for _, reply := range callReaders(readers, readerapi.GetRevocationList, callTimeout) {
+		if list, err := c.parseList(reply.Document); err == nil && (newest == nil || list.number > newest.number) {
+			newest = list
+		}
+	}
+	c.current.CompareAndSwap(nil, newest)
 }

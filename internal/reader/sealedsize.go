@@ -23,7 +23,8 @@ const (
 // sealedSizeQueries coalesces requests for the sealed size. A request shares only a query that starts
 // after its arrival, so every answer is linearizable.
 type sealedSizeQueries struct {
-	mutex sync.Mutex
+	client *sequencerClient
+	mutex  sync.Mutex
 	// next has a key for each log whose queries are running, with the query that has yet to start or nil.
 	next map[uint16]*sealedSizeQuery
 }
@@ -36,14 +37,14 @@ type sealedSizeQuery struct {
 	err    error
 }
 
-// serveSealedSize gives a restarted mirror its floor. It does not wait for the reader's own floor. A
+// serve gives a restarted mirror its floor. It does not wait for the reader's own floor. A
 // path without a nonce gets the size as unsigned text.
-func (r *Reader) serveSealedSize(logNumber uint16, path string) publichttp.Response {
+func (q *sealedSizeQueries) serve(logNumber uint16, path string) publichttp.Response {
 	nonce, hasNonce := mirrorapi.ParseSealedSizePath(path)
 	if !hasNonce && path != mirrorapi.PathSealedSize {
 		return publichttp.NewError(http.StatusNotFound, "the nonce is not 32 lower-case hexadecimal digits")
 	}
-	query, nonceIndex := r.joinSealedSizeQuery(logNumber, nonce, hasNonce)
+	query, nonceIndex := q.join(logNumber, nonce, hasNonce)
 	hasResponse := query.awaitReply()
 	if hasResponse && !hasNonce {
 		return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
@@ -64,33 +65,32 @@ func (q *sealedSizeQuery) awaitReply() bool {
 	}
 }
 
-func (r *Reader) joinSealedSizeQuery(logNumber uint16, nonce mirrorapi.Nonce, hasNonce bool) (query *sealedSizeQuery, nonceIndex int64) {
-	queries := &r.sealedSizes
-	queries.mutex.Lock()
-	defer queries.mutex.Unlock()
-	query, isRunning := queries.next[logNumber]
+func (q *sealedSizeQueries) join(logNumber uint16, nonce mirrorapi.Nonce, hasNonce bool) (query *sealedSizeQuery, nonceIndex int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	query, isRunning := q.next[logNumber]
 	if query == nil {
 		query = &sealedSizeQuery{done: make(chan struct{})}
-		queries.next[logNumber] = query
+		q.next[logNumber] = query
 	}
 	if hasNonce {
 		nonceIndex = query.nonces.Add(nonce)
 	}
 	if !isRunning {
-		go r.runSealedSizeQueries(logNumber)
+		go q.run(logNumber)
 	}
 	return query, nonceIndex
 }
 
-func (r *Reader) runSealedSizeQueries(logNumber uint16) {
-	for query := r.sealedSizes.takeNext(logNumber); query != nil; query = r.sealedSizes.takeNext(logNumber) {
+func (q *sealedSizeQueries) run(logNumber uint16) {
+	for query := q.takeNext(logNumber); query != nil; query = q.takeNext(logNumber) {
 		if logNumber == headQueryKey {
-			query.head, query.err = callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{})
+			query.head, query.err = callSequencer(q.client, sequencerapi.GetHead, &sequencerapi.HeadRequest{})
 		} else {
-			query.reply, query.err = callSequencer(r, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber, NonceRoot: query.nonces.HashRoot()})
+			query.reply, query.err = callSequencer(q.client, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber, NonceRoot: query.nonces.HashRoot()})
 		}
 		close(query.done)
-		r.sleepWhileOpen(sealedSizeInterval)
+		q.client.sleepWhileOpen(sealedSizeInterval)
 	}
 }
 

@@ -19,23 +19,23 @@ const summaryRetryDelay = 10 * time.Second
 // followSummaries keeps the summaries of all logs current until the reader closes. It follows each view at once, because many
 // clients ask for the renewal information of a certificate that they have just obtained. A rebuild yields to those after each segment.
 func (r *Reader) followSummaries() {
-	for r.ctx.Err() == nil {
+	for r.client.ctx.Err() == nil {
 		var failure error
-		v, isIncomplete := r.view.Load(), false
+		v, isIncomplete := r.views.current.Load(), false
 		for i := len(v.logs) - 1; v.ready && i >= 0 && !isIncomplete; i-- {
 			var err error
-			isIncomplete, err = v.logs[i].Summaries.Update(r.ctx, &v.head.Logs[i], 2)
+			isIncomplete, err = v.logs[i].Summaries.Update(r.client.ctx, &v.head.Logs[i], 2)
 			failure = cmp.Or(failure, err)
 		}
 		switch {
 		case isIncomplete:
-		case failure != nil && r.ctx.Err() == nil:
+		case failure != nil && r.client.ctx.Err() == nil:
 			r.config.Logger.Warn("updating the summaries of entries failed; retrying", "error", failure)
-			r.sleepWhileOpen(summaryRetryDelay)
+			r.client.sleepWhileOpen(summaryRetryDelay)
 		default:
 			select {
-			case <-r.viewChanges:
-			case <-r.ctx.Done():
+			case <-r.views.changes:
+			case <-r.client.ctx.Done():
 			}
 		}
 	}
@@ -45,12 +45,12 @@ func (r *Reader) followSummaries() {
 // still lacks it after the wait. With a summary in memory, it replies without a worker.
 func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*readerapi.SerialStatus, error)) {
 	serial := request.Serial
-	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {
-		if !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.failure.Load() != nil {
+	r.views.waitUntil(r.views.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {
+		if !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.views.failure.Load() != nil {
 			reply(nil, errCatchingUp)
 			return
 		}
-		_, ageError := r.checkViewAge()
+		_, ageError := r.views.checkAge()
 		if !v.hasSerial(serial) {
 			reply(&readerapi.SerialStatus{}, ageError)
 			return
@@ -80,7 +80,7 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 // getRevocationStatus returns the status of serial without the parts of a logstore.Summary.
 func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
 	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
-	if single, isRevoked := r.revocations.get(serial); isRevoked {
+	if single, isRevoked := r.storage.revocations.get(serial); isRevoked {
 		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
 		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil || v.events.Sets.FindRevokedSet(serial) != nil
 	} else if revoked := v.events.Sets.FindRevokedSet(serial); revoked != nil {
@@ -132,7 +132,7 @@ func (r *Reader) deriveSummary(v *view, serial mtc.Serial, isRevoked bool) (summ
 		return summary, nil
 	}
 	// After a restore, a shard may claim an entry later than its batch record was made.
-	location, err := callSequencer(r, sequencerapi.LocateSerial, &sequencerapi.SerialRequest{Serial: serial})
+	location, err := callSequencer(&r.client, sequencerapi.LocateSerial, &sequencerapi.SerialRequest{Serial: serial})
 	if err == nil {
 		summary.Location = *location
 	}

@@ -14,21 +14,21 @@ type storedView struct {
 	store  *logstore.Store
 }
 
-// followStoredView keeps r.stored current until the reader closes.
-func (r *Reader) followStoredView() {
-	for isOpen := true; isOpen; isOpen = r.sleepWhileOpen(maintenanceInterval) {
-		current, failure := r.view.Load(), r.failure.Load()
+// followStoredView keeps h.stored current until the reader closes.
+func (h *httpHandler) followStoredView() {
+	for isOpen := true; isOpen; isOpen = h.client.sleepWhileOpen(maintenanceInterval) {
+		current, failure := h.views.current.Load(), h.views.failure.Load()
 		// Any other failure may mean that the sequencer contradicts this disk.
 		if current.ready || failure != nil && !isSequencerFailure(*failure) && !isDiskFailure(*failure) {
-			r.stored.Store(nil)
-		} else if stored := r.stored.Load(); stored == nil || stored.source != current || stored.store != r.Store() {
-			r.stored.Store(r.buildStoredView(current))
+			h.stored.Store(nil)
+		} else if stored := h.stored.Load(); stored == nil || stored.source != current || stored.store != h.storage.getStore() {
+			h.stored.Store(h.buildStoredView(current))
 		}
 	}
 }
 
-func (r *Reader) buildStoredView(source *view) *storedView {
-	stored := &storedView{view: view{head: source.head}, source: source, store: r.Store()}
+func (h *httpHandler) buildStoredView(source *view) *storedView {
+	stored := &storedView{view: view{head: source.head}, source: source, store: h.storage.getStore()}
 	stored.logs = make([]*publishedLog, len(source.head.Logs))
 	for i, head := range source.head.Logs {
 		if log := stored.store.GetLog(uint16(i + 1)); log != nil && log.VerifyRoot(head.Size, head.Root) == nil {
