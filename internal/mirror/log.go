@@ -23,10 +23,11 @@ var (
 // mirroredLog is the copy of one log.
 type mirroredLog struct {
 	LogConfig
-	config    *Config
-	path      string // "/<origin hash>", on this mirror and its peers
-	directory string
-	logger    *slog.Logger
+	config         *Config
+	path           string // "/<origin hash>", on this mirror and its peers
+	directory      string
+	storeDirectory storeDirectory
+	logger         *slog.Logger
 
 	rejectionLogLimiter rate.Sometimes
 	subtreeLimiter      *rate.Limiter // shared by the logs of one CA
@@ -90,6 +91,7 @@ func newMirroredLog(config *Config, logConfig LogConfig, subtreeLimiter *rate.Li
 		seals:          logstore.NewSealStore(config.FS, config.FS.PathJoin(config.Directory, logstore.SealDirectoryName, originHash)),
 		logger:         config.Logger.With("origin", logConfig.Origin),
 	}
+	l.storeDirectory = newStoreDirectory(config, &logConfig, l.logger)
 	l.rejectionLogLimiter.Interval = faultLogInterval
 	l.view.Store(&logView{floorError: errFloorUnknown, failure: errNotLoaded, isFrozen: logConfig.IsFrozen})
 	return l
@@ -120,7 +122,7 @@ func (l *mirroredLog) endWrite() { l.mutex.Unlock() }
 // saveView makes the checkpoints of view durable and then current. The caller holds mutex.
 func (l *mirroredLog) saveView(view logView) error {
 	if view.storage == nil {
-		store, err := l.openStore()
+		store, err := l.storeDirectory.open()
 		if err != nil {
 			return l.recordFailure(err)
 		}
@@ -182,16 +184,7 @@ func (l *mirroredLog) discardPending() error {
 // truncateStore shortens the store of view to at most the cosigned size, and loads it again. The caller holds mutex.
 func (l *mirroredLog) truncateStore(view *logView) error {
 	size, segmentSize := view.getCosignedSize(), view.storage.store.SegmentSize()
-	return l.reloadStore(view, func() error {
-		err := tilestore.Truncate(l.getStoreOptions(), size)
-		if errors.Is(err, tilestore.ErrCorrupt) { // No source could repair a segment with entries of the abandoned branch.
-			err = tilestore.Truncate(l.getStoreOptions(), size-size%segmentSize)
-		}
-		if errors.Is(err, tilestore.ErrPruned) { // The store has skipped all cosigned entries.
-			return l.discardStore(err)
-		}
-		return err
-	})
+	return l.reloadStore(view, func() error { return l.storeDirectory.truncate(size, segmentSize) })
 }
 
 func (l *mirroredLog) close() error {

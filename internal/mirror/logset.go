@@ -73,7 +73,7 @@ func (m *Mirror) SetLogs(configs []LogConfig) error {
 		}
 		log.recoverStorage()
 		if !log.IsFrozen {
-			m.config.Loop.Post(func() { log.queryFloor(0) })
+			m.config.Loop.Post(func() { newMinimumSizeResolver(log).query(0) })
 		}
 	}
 	m.logs.Store(next)

@@ -10,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -64,61 +65,73 @@ func (f *floor) check(view *logView, size uint64) error {
 	return nil
 }
 
-// queryFloor asks the log's sources in turn until one answers. It runs on the loop.
-func (l *mirroredLog) queryFloor(attempt int) {
-	if l.view.Load().floorError == nil {
+// minimumSizeResolver determines the floor of a log that has just been opened, from its sources and peers.
+type minimumSizeResolver struct {
+	loop  eventloop.Loop
+	log   *mirroredLog
+	peers peerSet
+}
+
+func newMinimumSizeResolver(log *mirroredLog) *minimumSizeResolver {
+	peers := peerSet{loop: log.config.Loop, transports: log.Peers, path: log.path, origin: log.Origin, verifier: log.Verifier}
+	return &minimumSizeResolver{loop: log.config.Loop, log: log, peers: peers}
+}
+
+// query asks the log's sources in turn until one answers. It runs on the loop.
+func (r *minimumSizeResolver) query(attempt int) {
+	if r.log.view.Load().floorError == nil {
 		return // overridden or closed
 	}
 	retry := func(err error) {
 		if attempt == 0 {
-			l.confirmCheckpoint()
+			r.confirmCheckpoint()
 		}
 		if attempt == floorWarningAttempt {
-			l.logger.Warn("cannot determine the floor; retrying", "error", err)
+			r.log.logger.Warn("cannot determine the floor; retrying", "error", err)
 		}
-		l.config.Loop.After(min(minFloorRetryDelay*time.Duration(1+attempt), maxFloorRetryDelay), func() { l.queryFloor(attempt + 1) })
+		r.loop.After(min(minFloorRetryDelay*time.Duration(1+attempt), maxFloorRetryDelay), func() { r.query(attempt + 1) })
 	}
-	source := l.Sources[attempt%len(l.Sources)]
-	if l.FloorFromCheckpoint {
-		mirrorclient.FetchCheckpoint(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, func(published *mtc.SignedCheckpoint, err error) {
+	source := r.log.Sources[attempt%len(r.log.Sources)]
+	if r.log.FloorFromCheckpoint {
+		mirrorclient.FetchCheckpoint(r.loop, source, r.log.SourcePath, r.log.Origin, r.log.Verifier, func(published *mtc.SignedCheckpoint, err error) {
 			if err != nil && !errors.Is(err, mirrorclient.ErrForbidden) {
 				retry(err)
 				return
 			}
-			l.queryPendingCheckpoints(make(peerResponses), func(result *floor) {
+			r.queryPendingCheckpoints(make(peerResponses), func(result *floor) {
 				if err != nil && result.size > 0 { // A bucket's 403 for a missing key is credible only for a log that no mirror holds.
 					retry(err)
 					return
 				}
 				result.addCheckpoint(published)
-				l.config.Loop.Go(func() { l.setFloor(result) }, func() {})
+				r.loop.Go(func() { r.log.setFloor(result) }, func() {})
 			})
 		})
 		return
 	}
-	l.fetchSealedSize(source, func(size uint64, err error) {
+	r.fetchSealedSize(source, func(size uint64, err error) {
 		if err != nil {
 			retry(err)
 			return
 		}
 		// The log has ruled out its own rollback before it signed size, so peers that do not respond are skipped.
 		answers := make(peerResponses)
-		l.queryPeers(answers, l.fetchCosignedCheckpoint, func() { l.refreshFloor(l.mergeResponses(answers, size), 0) })
+		r.peers.query(answers, r.peers.fetchCosignedCheckpoint, func() { r.refresh(r.peers.mergeResponses(answers, size), 0) })
 	})
 }
 
-func (l *mirroredLog) fetchSealedSize(source mirrorclient.Transport, done func(uint64, error)) {
+func (r *minimumSizeResolver) fetchSealedSize(source mirrorclient.Transport, done func(uint64, error)) {
 	var nonce mirrorapi.Nonce
-	if _, err := io.ReadFull(cmp.Or(l.config.Random, rand.Reader), nonce[:]); err != nil {
+	if _, err := io.ReadFull(cmp.Or(r.log.config.Random, rand.Reader), nonce[:]); err != nil {
 		done(0, err)
 		return
 	}
-	mirrorclient.FetchSealedSize(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, nonce, done)
+	mirrorclient.FetchSealedSize(r.loop, source, r.log.SourcePath, r.log.Origin, r.log.Verifier, nonce, done)
 }
 
-// refreshFloor sets the floor to current, and lowers it if the sealed size falls before the mirror reaches it. That happens
+// refresh sets the floor to current, and lowers it if the sealed size falls before the mirror reaches it. That happens
 // if the log loses a seal that it never signed. Every answer since the start is an equally valid floor. It runs on the loop.
-func (l *mirroredLog) refreshFloor(current *floor, attempt int) {
+func (r *minimumSizeResolver) refresh(current *floor, attempt int) {
 	onResponse := func(sealedSize uint64, err error) {
 		next := *current
 		if err == nil {
@@ -128,14 +141,65 @@ func (l *mirroredLog) refreshFloor(current *floor, attempt int) {
 			}
 			next.isAbandoned = next.size > sealedSize
 		}
-		l.refreshFloor(&next, attempt+1)
+		r.refresh(&next, attempt+1)
 	}
-	l.config.Loop.Go(func() { l.setFloor(current) }, func() {
-		l.config.Loop.After(floorRefreshInterval, func() {
-			if l.view.Load().floorError != nil {
-				l.fetchSealedSize(l.Sources[attempt%len(l.Sources)], onResponse)
+	r.loop.Go(func() { r.log.setFloor(current) }, func() {
+		r.loop.After(floorRefreshInterval, func() {
+			if r.log.view.Load().floorError != nil {
+				r.fetchSealedSize(r.log.Sources[attempt%len(r.log.Sources)], onResponse)
 			}
 		})
+	})
+}
+
+// confirmCheckpoint lets the mirror serve reads before it knows its floor, once a peer quorum serves no checkpoint beyond its
+// own or on another branch. It permits no signature. It runs on the loop, and repeats while the floor is unknown.
+func (r *minimumSizeResolver) confirmCheckpoint() {
+	isUnconfirmed := func(view *logView) bool {
+		return errors.Is(view.floorError, errFloorUnknown) && !errors.Is(view.floorError, errConfirmedByPeers)
+	}
+	if len(r.peers.transports) < minConfirmingPeerCount || !isUnconfirmed(r.log.view.Load()) {
+		return
+	}
+	answers := make(peerResponses)
+	r.peers.query(answers, r.peers.fetchCosignedCheckpoint, func() {
+		r.loop.Go(func() {
+			r.log.mutex.Lock()
+			defer r.log.mutex.Unlock()
+			view, served := *r.log.view.Load(), r.peers.mergeResponses(answers, 0)
+			if isUnconfirmed(&view) && view.isLoaded && !view.isIncomplete &&
+				r.peers.checkQuorum(answers, max(served.size, view.getPendingSize()) > 0) == nil && served.check(&view, view.getCosignedSize()) == nil {
+				view.floorError = errConfirmedByPeers
+				r.log.view.Store(&view)
+			}
+		}, func() { r.loop.After(floorRefreshInterval, r.confirmCheckpoint) })
+	})
+}
+
+// queryPendingCheckpoints calls done with the floor of the pending checkpoints of all peers, or else of a peer quorum. It adds
+// the mirror's own, which covers a cosignature that was lost with the newest slot of the state file. It runs on the loop.
+func (r *minimumSizeResolver) queryPendingCheckpoints(answers peerResponses, done func(*floor)) {
+	r.peers.query(answers, r.peers.fetchPendingCheckpoint, func() {
+		view, result := r.log.view.Load(), r.peers.mergeResponses(answers, 0)
+		if view.floorError == nil {
+			return // overridden or closed
+		}
+		result.addCheckpoint(view.pending)
+		err := view.checkLoaded()
+		if err == nil && len(answers) < len(r.peers.transports) {
+			err = r.peers.checkQuorum(answers, result.size > 0)
+		}
+		if err == nil {
+			done(result)
+			return
+		}
+		r.log.rejectionLogLimiter.Do(func() { r.log.logger.Warn("cannot determine the floor; retrying", "error", err) })
+		for index := range r.peers.transports {
+			if answers[index] == nil {
+				delete(answers, index) // The log may upload to that peer meanwhile.
+			}
+		}
+		r.loop.After(maxFloorRetryDelay, func() { r.queryPendingCheckpoints(answers, done) })
 	})
 }
 

@@ -3,7 +3,7 @@
 //
 // A mirror signs only what it has verified and synchronized to disk. After a restart it cannot
 // tell whether that disk is old, so it signs nothing until it holds everything that it may have
-// signed before (floor.go).
+// signed before (minimumsize.go).
 package mirror
 
 import (

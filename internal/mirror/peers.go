@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"heliotrope.example/mtca/internal/api/mirrorclient"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -26,15 +27,24 @@ type peerResponses map[int]*mtc.SignedCheckpoint
 
 type peerQuery func(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error))
 
-// queryPeers runs query for all peers that answers lacks, adds the results, and then calls done. It runs on the loop.
-func (l *mirroredLog) queryPeers(answers peerResponses, query peerQuery, done func()) {
+// peerSet is the other mirrors of one log.
+type peerSet struct {
+	loop       eventloop.Loop
+	transports []mirrorclient.Transport // LogConfig.Peers
+	path       string                   // of the log on each peer
+	origin     string
+	verifier   *mtc.Verifier
+}
+
+// query runs query for all peers that answers lacks, adds the results, and then calls done. It runs on the loop.
+func (p *peerSet) query(answers peerResponses, query peerQuery, done func()) {
 	remaining := 1
 	finishOne := func() {
 		if remaining--; remaining == 0 {
 			done()
 		}
 	}
-	for index, peer := range l.Peers {
+	for index, peer := range p.transports {
 		if _, hasResponded := answers[index]; hasResponded {
 			continue
 		}
@@ -49,19 +59,19 @@ func (l *mirroredLog) queryPeers(answers peerResponses, query peerQuery, done fu
 	finishOne()
 }
 
-func (l *mirroredLog) fetchCosignedCheckpoint(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error)) {
-	mirrorclient.FetchCheckpoint(l.config.Loop, peer, l.path, l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
+func (p *peerSet) fetchCosignedCheckpoint(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error)) {
+	mirrorclient.FetchCheckpoint(p.loop, peer, p.path, p.origin, p.verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
 		if errors.Is(err, mirrorclient.ErrForbidden) {
-			err = nil // A bucket's status for a missing key. checkPeerQuorum trusts it no more than a 404.
+			err = nil // A bucket's status for a missing key. checkQuorum trusts it no more than a 404.
 		}
 		done(checkpoint, err)
 	})
 }
 
-func (l *mirroredLog) fetchPendingCheckpoint(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error)) {
-	mirrorclient.FetchPendingCheckpoint(l.config.Loop, peer, l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
+func (p *peerSet) fetchPendingCheckpoint(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error)) {
+	mirrorclient.FetchPendingCheckpoint(p.loop, peer, p.origin, p.verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
 		if errors.Is(err, errors.ErrUnsupported) {
-			l.fetchCosignedCheckpoint(peer, done)
+			p.fetchCosignedCheckpoint(peer, done)
 			return
 		}
 		done(checkpoint, err)
@@ -69,76 +79,25 @@ func (l *mirroredLog) fetchPendingCheckpoint(peer mirrorclient.Transport, done f
 }
 
 // mergeResponses returns the floor of answers, with at least size.
-func (l *mirroredLog) mergeResponses(answers peerResponses, size uint64) *floor {
+func (p *peerSet) mergeResponses(answers peerResponses, size uint64) *floor {
 	merged := &floor{size: size}
-	for index := range l.Peers {
+	for index := range p.transports {
 		merged.addCheckpoint(answers[index])
 	}
 	return merged
 }
 
-// checkPeerQuorum returns nil if answers has a peer quorum. In a log that isUsed, a peer without a checkpoint does not
+// checkQuorum returns nil if answers has a peer quorum. In a log that isUsed, a peer without a checkpoint does not
 // count, because a gateway may have responded in its place.
-func (l *mirroredLog) checkPeerQuorum(answers peerResponses, isUsed bool) error {
-	mirrorCount, responseCount := len(l.Peers)+1, 0
+func (p *peerSet) checkQuorum(answers peerResponses, isUsed bool) error {
+	mirrorCount, responseCount := len(p.transports)+1, 0
 	for _, checkpoint := range answers {
 		if checkpoint != nil || !isUsed {
 			responseCount++
 		}
 	}
-	if quorum := min(len(l.Peers), mirrorCount-mirrorCount/2); responseCount < quorum {
-		return fmt.Errorf("%d of %d peers have reported their checkpoints, expected %d", responseCount, len(l.Peers), quorum)
+	if quorum := min(len(p.transports), mirrorCount-mirrorCount/2); responseCount < quorum {
+		return fmt.Errorf("%d of %d peers have reported their checkpoints, expected %d", responseCount, len(p.transports), quorum)
 	}
 	return nil
-}
-
-// queryPendingCheckpoints calls done with the floor of the pending checkpoints of all peers, or else of a peer quorum. It adds
-// the mirror's own, which covers a cosignature that was lost with the newest slot of the state file. It runs on the loop.
-func (l *mirroredLog) queryPendingCheckpoints(answers peerResponses, done func(*floor)) {
-	l.queryPeers(answers, l.fetchPendingCheckpoint, func() {
-		view, result := l.view.Load(), l.mergeResponses(answers, 0)
-		if view.floorError == nil {
-			return // overridden or closed
-		}
-		result.addCheckpoint(view.pending)
-		err := view.checkLoaded()
-		if err == nil && len(answers) < len(l.Peers) {
-			err = l.checkPeerQuorum(answers, result.size > 0)
-		}
-		if err == nil {
-			done(result)
-			return
-		}
-		l.rejectionLogLimiter.Do(func() { l.logger.Warn("cannot determine the floor; retrying", "error", err) })
-		for index := range l.Peers {
-			if answers[index] == nil {
-				delete(answers, index) // The log may upload to that peer meanwhile.
-			}
-		}
-		l.config.Loop.After(maxFloorRetryDelay, func() { l.queryPendingCheckpoints(answers, done) })
-	})
-}
-
-// confirmCheckpoint lets the mirror serve reads before it knows its floor, once a peer quorum serves no checkpoint beyond its
-// own or on another branch. It permits no signature. It runs on the loop, and repeats while the floor is unknown.
-func (l *mirroredLog) confirmCheckpoint() {
-	isUnconfirmed := func(view *logView) bool {
-		return errors.Is(view.floorError, errFloorUnknown) && !errors.Is(view.floorError, errConfirmedByPeers)
-	}
-	if len(l.Peers) < minConfirmingPeerCount || !isUnconfirmed(l.view.Load()) {
-		return
-	}
-	answers := make(peerResponses)
-	l.queryPeers(answers, l.fetchCosignedCheckpoint, func() {
-		l.config.Loop.Go(func() {
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			view, served := *l.view.Load(), l.mergeResponses(answers, 0)
-			if isUnconfirmed(&view) && view.isLoaded && !view.isIncomplete &&
-				l.checkPeerQuorum(answers, max(served.size, view.getPendingSize()) > 0) == nil && served.check(&view, view.getCosignedSize()) == nil {
-				view.floorError = errConfirmedByPeers
-				l.view.Store(&view)
-			}
-		}, func() { l.config.Loop.After(floorRefreshInterval, l.confirmCheckpoint) })
-	})
 }

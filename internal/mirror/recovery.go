@@ -77,7 +77,7 @@ func (l *mirroredLog) load(view *logView) (err error) {
 		}
 	}
 	if _, err := l.config.FS.Stat(l.directory); view.pending != nil || !errors.Is(err, fs.ErrNotExist) {
-		store, err := l.openVerifiedStore(view.cosigned)
+		store, err := l.storeDirectory.openVerified(view.cosigned)
 		if err != nil {
 			return err
 		}
@@ -102,58 +102,15 @@ func (l *mirroredLog) readState(view *logView) (*stateFile, error) {
 	return stateFile, nil
 }
 
-// openVerifiedStore opens the store, or an empty one if it is corrupt or contradicts cosigned.
-func (l *mirroredLog) openVerifiedStore(cosigned *cosignedCheckpoint) (*tilestore.Store, error) {
-	store, err := l.openStore()
-	if err == nil && cosigned != nil && store.MinimumIndex() <= cosigned.Size && cosigned.Size <= store.Size() {
-		// A damaged segment is repaired later, and blocks signatures until then.
-		err = checkRoot(store, cosigned.Checkpoint)
-		if _, isCorrupt := errors.AsType[*tilestore.CorruptSegmentError](err); isCorrupt {
-			return store, nil
-		} else if err != nil {
-			_ = store.Close() // nothing was written
-		}
-	}
-	if !errors.Is(err, tilestore.ErrCorrupt) && !errors.Is(err, tilestore.ErrConflict) {
-		return store, err
-	}
-	if err := l.discardStore(err); err != nil {
-		return nil, err
-	}
-	return l.openStore()
-}
-
-func (l *mirroredLog) openStore() (*tilestore.Store, error) {
-	return tilestore.Open(l.getStoreOptions())
-}
-
-func (l *mirroredLog) getStoreOptions() tilestore.Options {
-	options := l.StoreOptions
-	options.FS, options.Logger = l.config.FS, l.logger
-	options.Directory = GetStoreDirectory(l.config.FS, l.config.Directory, l.Origin)
-	options.RecordsCorruption, options.ReplacedDirectory = true, l.config.FS.PathJoin(l.directory, discardedStoreName)
-	return options
-}
-
 func (l *mirroredLog) newStorage(store *tilestore.Store) *storage {
 	publishedSize := func() uint64 { return min(l.view.Load().getCosignedSize(), store.Size()) }
 	return &storage{store: store, tiles: tilehttp.NewHandler(store, publishedSize), ticketKey: newTicketKey()}
 }
 
-// discardStore moves the closed store out of the way. Both checkpoints remain, so the mirror
-// accepts only the same log again, and signs nothing until it has all of it.
-//
-// Recovery: if a crash undoes the rename, the same damage is found again.
-func (l *mirroredLog) discardStore(cause error) error {
-	options := l.getStoreOptions()
-	l.logger.Error("replacing the tile store with an empty one; the CA will upload the log again", "error", cause, "moved_to", options.ReplacedDirectory)
-	return tilestore.Discard(options)
-}
-
 // replaceStore discards the store of view and loads an empty one. It returns the error for the
 // upload in progress. The caller holds mutex.
 func (l *mirroredLog) replaceStore(view logView, cause error) error {
-	return cmp.Or(l.reloadStore(&view, func() error { return l.discardStore(cause) }), errSuperseded)
+	return cmp.Or(l.reloadStore(&view, func() error { return l.storeDirectory.discard(cause) }), errSuperseded)
 }
 
 // reloadStore closes the store of view, calls changeFiles, and loads the result into view. The caller holds mutex.

@@ -142,7 +142,7 @@ func listRollbackMutations() []mutation {
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
 		{"seal records ignored", history, "d.checkHeldSeals()", "history.seals = nil", sequencerTests, "TestCheckpointInFlight", "has halted"},
 		{"no read after the record", records, "r.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
-		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorMinimumSizesFollow", "liveness violated"},
+		{"mirror's floor never lowered", "mirror/minimumsize.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorMinimumSizesFollow", "liveness violated"},
 		{"later logs ignored", history, "int(logNumber)-int(d.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
 		{"closed logs ignored", "sequencer/rollback_closedlogs.go", "&& number > 1", "&& false", ".", "TestBackupWithAnUncommittedMove", "(events|I7) violated"},
 		{"waiver replaces the quorum", history, "== 0 && d.hasMirrorQuorum()", "== 0 || len(history.waiver.MirrorIDs) > 0", sequencerTests, "TestWaiverDoesNotReplace", "expected a wait"},
