@@ -18,7 +18,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 			reply(nil, err)
 			return
 		}
-		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
+		postToLeader(s, reply, func(l *leader) { l.runs.handleSubmit(run, encoded, reply) })
 	})
 	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetShardPosition, (*leader).handleGetShardPosition)
@@ -209,7 +209,7 @@ func (s *Sequencer) checkHistory() error {
 	case l.halted:
 		return s.state.NewHaltError()
 	case l.getPhase() == phaseCheckingHistory:
-		return fmt.Errorf("%w: %s", rpc.ErrUnavailable, l.detector.describeHistoryCheck())
+		return fmt.Errorf("%w: %s", rpc.ErrUnavailable, l.detector.history.describeWait())
 	}
 	return nil
 }

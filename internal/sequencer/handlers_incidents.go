@@ -20,15 +20,15 @@ const (
 )
 
 // checkBlock accepts only certified entries, which every history of the log shares.
-func (l *leader) checkBlock(block *sequencerapi.SerialBlock) error {
+func checkBlock(view *state.View, block *sequencerapi.SerialBlock) error {
 	if err := block.Validate(); err != nil {
 		return newRejection("%v", err)
 	}
 	last := block.GetEnd() - 1
-	if last.LogNumber() > l.state.GetLogNumber() || last.Index() >= l.state.GetLog(last.LogNumber()).CertifiedSize {
+	if last.LogNumber() > view.GetLogNumber() || last.Index() >= view.GetLog(last.LogNumber()).CertifiedSize {
 		return newRejection("%s is not a certified entry", last.Describe())
 	}
-	byteCount, events := len(block.Data), l.state.GetEvents().Sets.Events
+	byteCount, events := len(block.Data), view.GetEvents().Sets.Events
 	for index := range events {
 		byteCount += events[index].CountBlockBytes()
 	}
@@ -39,7 +39,7 @@ func (l *leader) checkBlock(block *sequencerapi.SerialBlock) error {
 }
 
 func (l *leader) handleAddSetBlock(block *sequencerapi.SetBlock, reply func(*rpc.Empty, error)) {
-	if err := l.checkBlock(&block.Serials); err != nil {
+	if err := checkBlock(l.state, &block.Serials); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -47,15 +47,15 @@ func (l *leader) handleAddSetBlock(block *sequencerapi.SetBlock, reply func(*rpc
 }
 
 // checkIncidentWindow accepts a window that moves an incident, or that starts one with a complete set.
-func (l *leader) checkIncidentWindow(window *sequencerapi.RenewalWindow) error {
+func checkIncidentWindow(view *state.View, window *sequencerapi.RenewalWindow) error {
 	if window.SetID == 0 && window.IncidentName == "" {
 		return nil
 	}
 	if err := sequencerapi.ValidateIncidentName(window.IncidentName); err != nil {
 		return newRejection("%v", err)
 	}
-	events := l.state.GetEvents()
-	for _, index := range findIncidentWindows(events.RenewalWindows, l.state.ListExpiredSizes()) {
+	events := view.GetEvents()
+	for _, index := range findIncidentWindows(events.RenewalWindows, view.ListExpiredSizes()) {
 		if existing := &events.RenewalWindows[index]; existing.IncidentName == window.IncidentName {
 			if existing.SetID != window.SetID {
 				return newRejection("incident %q exists, and has other certificates", window.IncidentName)
@@ -74,12 +74,12 @@ func (l *leader) checkIncidentWindow(window *sequencerapi.RenewalWindow) error {
 }
 
 // findFirstUnexpired returns a serial number below which every certificate has expired.
-func (l *leader) findFirstUnexpired() mtc.Serial {
+func findFirstUnexpired(view *state.View) mtc.Serial {
 	number := uint16(1)
-	for number < l.state.GetLogNumber() && l.state.GetLog(number).ExpiredSize >= l.state.GetLog(number).CertifiedSize {
+	for number < view.GetLogNumber() && view.GetLog(number).ExpiredSize >= view.GetLog(number).CertifiedSize {
 		number++
 	}
-	return mtc.NewSerial(number, l.state.GetLog(number).ExpiredSize)
+	return mtc.NewSerial(number, view.GetLog(number).ExpiredSize)
 }
 
 // findIncidentWindows returns the ascending indexes of the latest window of each incident that has a retained certificate.
@@ -138,11 +138,11 @@ func (l *leader) handleListIncidentHistories(_ *rpc.Empty, reply func(*sequencer
 	reply(list, nil)
 }
 
-func (l *leader) checkRevokedSet(revoked *sequencerapi.RevokedSet) error {
+func checkRevokedSet(view *state.View, revoked *sequencerapi.RevokedSet) error {
 	if err := revoked.Validate(); err != nil {
 		return newRejection("%v", err)
 	}
-	return l.checkBlock(&revoked.Serials)
+	return checkBlock(view, &revoked.Serials)
 }
 
 func (l *leader) handleRevokeSets(request *sequencerapi.RevokeSetsRequest, reply func(*rpc.Empty, error)) {
@@ -152,7 +152,7 @@ func (l *leader) handleRevokeSets(request *sequencerapi.RevokeSetsRequest, reply
 	}
 	rangeCount := l.state.GetEvents().Sets.RevokedRangeCount
 	for index := range request.Sets {
-		if err := l.checkRevokedSet(&request.Sets[index]); err != nil {
+		if err := checkRevokedSet(l.state, &request.Sets[index]); err != nil {
 			reply(nil, err)
 			return
 		}

@@ -63,8 +63,8 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 
 // checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
 // bound would otherwise affect future certificates.
-func (l *leader) checkSerialRange(start, end mtc.Serial) error {
-	next := mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().Size)
+func checkSerialRange(view *state.View, start, end mtc.Serial) error {
+	next := mtc.NewSerial(view.GetLogNumber(), view.GetCurrentLog().Size)
 	if start.LogNumber() == 0 || start >= end || end > next {
 		return newRejection("the range from %s to before %s is empty or not issued; the next certificate is %s", start.Describe(), end.Describe(), next.Describe())
 	}
@@ -72,7 +72,7 @@ func (l *leader) checkSerialRange(start, end mtc.Serial) error {
 }
 
 func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply func(*rpc.Empty, error)) {
-	if err := l.checkSerialRange(revoked.Start, revoked.End); err != nil {
+	if err := checkSerialRange(l.state, revoked.Start, revoked.End); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -80,7 +80,7 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
-	err := errors.Join(l.checkSerialRange(window.Start, window.End), l.checkIncidentWindow(window))
+	err := errors.Join(checkSerialRange(l.state, window.Start, window.End), checkIncidentWindow(l.state, window))
 	if window.WindowStart >= window.WindowEnd {
 		err = errors.Join(err, newRejection("the renewal window must end after its start"))
 	}
@@ -96,7 +96,7 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 	}
 	window.NextSerial = mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().Size)
 	if window.SetID != 0 {
-		window.SetAt, window.FirstUnexpired = l.loop.Now().Unix(), l.findFirstUnexpired()
+		window.SetAt, window.FirstUnexpired = l.loop.Now().Unix(), findFirstUnexpired(l.state)
 	}
 	l.detector.proposeChecked(&state.Command{RenewalWindow: window}, replyWithResult(reply))
 }
@@ -143,6 +143,6 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		return
 	}
 	l.drainDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
-	l.longPolls.Wait(func() bool { return !l.IsActive() || l.proposedEntryCount == 0 && l.state.IsComplete() }, move)
+	l.longPolls.Wait(func() bool { return !l.IsActive() || l.runs.proposedEntryCount == 0 && l.state.IsComplete() }, move)
 	l.advance()
 }

@@ -26,7 +26,7 @@ func (l *leader) handleAwaitHistoryCheck(waiver *sequencerapi.Waiver, reply func
 			log := l.state.GetCurrentLog()
 			status := &sequencerapi.HistoryStatus{LogNumber: l.log.Number, Size: log.Size, CertifiedSize: log.CertifiedSize, HaltReason: l.state.GetHaltReason()}
 			if !isDecided() {
-				status.WaitReason = l.detector.describeHistoryCheck()
+				status.WaitReason = l.detector.history.describeWait()
 			}
 			return status, nil
 		})

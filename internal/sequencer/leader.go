@@ -1,12 +1,9 @@
 package sequencer
 
 import (
-	"cmp"
-	"fmt"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/revocation"
 	"heliotrope.example/mtca/internal/sequencer/state"
@@ -39,6 +36,7 @@ const (
 // read the replicated state through a state.View, and change it by proposing commands.
 type leader struct {
 	*leadership
+	runs        *runAdmitter
 	detector    *rollbackDetector
 	recorder    *sealRecorder
 	certifier   *certifier
@@ -56,19 +54,15 @@ type leader struct {
 	// phaseDraining and phaseAbandoning last until these monotonic times.
 	drainDeadline, abandonDeadline time.Duration
 
-	proposedEntryCount uint64 // in runs that are admitted but not applied
-	// unmappedRuns holds each stream's last applied run whose first sequence number got no range. No number of that run
-	// can claim an entry later. A shard that gets no outcome submits again from its first undecided number.
-	unmappedRuns map[state.StreamID]state.SequenceInterval
-
 	recordTask, deferredTask leadertask.Task
 }
 
 func newLeader(s *Sequencer) *leader {
-	l := &leader{unmappedRuns: make(map[state.StreamID]state.SequenceInterval)}
+	l := &leader{}
 	shared := newLeadership(s, l.advance)
 	l.leadership = shared
-	l.detector = &rollbackDetector{leadership: shared}
+	l.runs = &runAdmitter{leader: l, unmappedRuns: make(map[state.StreamID]state.SequenceInterval)}
+	l.detector = newRollbackDetector(shared)
 	l.recorder = &sealRecorder{leadership: shared, detector: l.detector, sizes: make(map[uint16]uint64)}
 	l.certifier = newCertifier(shared, l.detector.watchUploads)
 	l.deadlines = &deadlineChecker{leadership: shared, detector: l.detector}
@@ -131,10 +125,10 @@ func (l *leader) advance() {
 		return
 	}
 	if current == phaseCheckingHistory {
-		l.detector.advanceHistoryCheck()
+		l.detector.history.advance()
 		return
 	}
-	l.detector.checkHeldSeals() // of the nodes that have answered late
+	l.detector.history.checkRecordedSeals() // of the nodes that have answered late
 	if current == phaseAbandoning {
 		l.landmarks.advance(true)
 		return
@@ -189,24 +183,6 @@ func (l *leader) getLastRound(logNumber uint16) *round {
 		return l.certifier.getLastRound()
 	}
 	return l.closedLogs.lastRounds[logNumber]
-}
-
-// checkAdmission returns why the leader accepts no runs, or nil (I6).
-func (l *leader) checkAdmission() error {
-	if l.halted {
-		return l.state.NewHaltError()
-	}
-	if err := l.detector.checkPassed(); err != nil {
-		return err
-	}
-	if l.loop.Monotonic() < l.drainDeadline {
-		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
-	}
-	log := l.state.GetCurrentLog()
-	if uncertifiedCount := log.Size + l.proposedEntryCount - log.CertifiedSize; uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries {
-		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
-	}
-	return cmp.Or(l.recorder.checkProgress(), l.certifier.checkProgress())
 }
 
 // isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, lacks a quorum because requests to mirrors fail.

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorclient"
@@ -41,7 +40,12 @@ type rollbackDetector struct {
 	claims  mirrorClaims
 	// isQueried is parallel to config.Mirrors, and false for those that had retired when the leadership began.
 	isQueried []bool
-	sealTask  leadertask.Task
+}
+
+func newRollbackDetector(shared *leadership) *rollbackDetector {
+	d := &rollbackDetector{leadership: shared}
+	d.history.detector = d
+	return d
 }
 
 // start queries the mirrors and readers.
@@ -49,7 +53,7 @@ func (d *rollbackDetector) start() {
 	for _, mirror := range d.config.Mirrors {
 		d.isQueried = append(d.isQueried, !mirror.isRetired(d.loop.Now()))
 	}
-	d.startHistoryCheck()
+	d.history.start()
 	d.startRollbackCheck()
 }
 
@@ -67,7 +71,7 @@ func (d *rollbackDetector) checkPassed() error {
 	case d.loop.Monotonic()-d.startTime < quorumLossDelay:
 		return fmt.Errorf("%w: the new leader is checking for a rollback", rpc.ErrUnavailable)
 	case !d.history.isVerified:
-		return fmt.Errorf("%w: %s", rpc.ErrOverloaded, d.describeHistoryCheck())
+		return fmt.Errorf("%w: %s", rpc.ErrOverloaded, d.history.describeWait())
 	}
 	return fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors; no answer from %s",
 		rpc.ErrOverloaded, d.config.MirrorQuorum, describeMirrorErrors(d.config.Mirrors, d.check.mirrorErrors))
@@ -109,46 +113,47 @@ func (d *rollbackDetector) startRollbackCheck() {
 	d.check.cosignatures = make([]datedCosignature, len(d.config.Mirrors))
 	for i, isQueried := range d.isQueried {
 		if isQueried {
-			d.check.mirrorErrors[i] = errNoResponse
-			d.queryUntilResponse(func(done func(error)) {
-				d.queryMirror(i, func(err error) {
-					d.check.mirrorErrors[i] = err
-					done(err)
-				})
-			})
+			d.queryForRollbackCheck(&d.check.mirrorErrors[i], func(done func(error)) { d.queryMirror(i, done) })
 		}
 	}
-	d.history.readerErrors = slices.Repeat([]error{errNoResponse}, len(d.config.ListReaders()))
+	d.history.readerErrors = make([]error, len(d.config.ListReaders()))
 	d.history.closedLogsCompared = make([]bool, len(d.history.readerErrors))
 	for i := range d.history.readerErrors {
-		d.queryUntilResponse(func(done func(error)) {
-			d.queryReader(i, func(err error) {
-				d.history.readerErrors[i] = err
-				done(err)
-			})
-		})
+		d.queryForRollbackCheck(&d.history.readerErrors[i], func(done func(error)) { d.queryReader(i, done) })
 	}
 }
 
-func (d *rollbackDetector) queryUntilResponse(query func(done func(error))) {
+// queryForRollbackCheck repeats query until it succeeds, and stores the error of each attempt in lastError.
+func (d *rollbackDetector) queryForRollbackCheck(lastError *error, query func(done func(error))) {
 	d.check.pendingCount++
 	isFirst := true
-	var attempt func()
-	attempt = func() {
+	d.queryUntilResponse(&d.check.passed, lastError, func(done func(error)) {
 		query(func(err error) {
 			if isFirst {
 				isFirst = false
 				d.check.pendingCount--
 			}
-			if err != nil && d.check.passed {
-				d.After(lateQueryInterval, attempt)
+			done(err)
+		})
+	})
+}
+
+// queryUntilResponse repeats query until it succeeds, and less often once the check that needs it hasPassed. lastError is
+// errNoResponse until the first attempt has ended, and then has the error of the last one.
+func (d *rollbackDetector) queryUntilResponse(hasPassed *bool, lastError *error, query func(done func(error))) {
+	*lastError = errNoResponse
+	attempt := func(retry func(time.Duration)) {
+		query(func(err error) {
+			*lastError = err
+			if err != nil && *hasPassed {
+				retry(lateQueryInterval)
 			} else if err != nil {
-				d.After(tickInterval, attempt)
+				retry(tickInterval)
 			}
 			d.advanceLeader()
 		})
 	}
-	d.Post(attempt)
+	d.Post(func() { d.RunWithRetries(attempt) })
 }
 
 func (d *rollbackDetector) queryMirror(index int, done func(error)) {
@@ -163,7 +168,7 @@ func (d *rollbackDetector) queryMirror(index int, done func(error)) {
 			tree = checkpoint.Checkpoint
 		}
 		findContradiction := func() (string, error) {
-			return d.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
+			return d.checkPrefix(mirror.describe(), tree.Size, tree.Root)
 		}
 		d.checkResponse(findContradiction, func(err error) {
 			if err == nil {
@@ -218,6 +223,32 @@ func (d *rollbackDetector) skipCRLNumbers(held uint64) {
 	d.check.minCRLNumber = max(d.check.minCRLNumber, held+1)
 }
 
+// checkMirrorCheckpoint halts the sequencer if checkpoint, which may be nil, contradicts its state.
+func (d *rollbackDetector) checkMirrorCheckpoint(mirror Mirror, logNumber uint16, checkpoint *mtc.SignedCheckpoint, done func(error)) {
+	if checkpoint == nil || !d.IsActive() {
+		done(nil)
+		return
+	}
+	d.checkLogResponse(logNumber, func() (string, error) {
+		return d.checkTree(mirror.describe(), logNumber, checkpoint.Size, checkpoint.Root)
+	}, func(err error) {
+		if err == nil && logNumber == d.log.Number {
+			d.check.largestSize = max(d.check.largestSize, checkpoint.Size)
+		}
+		done(err)
+	})
+}
+
+// checkTree is checkPrefix for a tree of any log.
+func (d *rollbackDetector) checkTree(holder string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
+	if logNumber > d.log.Number {
+		return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, d.log.Number), nil
+	} else if logNumber < d.log.Number {
+		return d.checkClosedTree(holder, logNumber, size, root)
+	}
+	return d.checkPrefix(holder, size, root)
+}
+
 // checkPrefix returns how a checkpoint of the CA contradicts the current log, or "".
 func (d *rollbackDetector) checkPrefix(holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
 	if logSize := d.state.GetCurrentLog().Size; size > logSize {
@@ -235,16 +266,14 @@ func (d *rollbackDetector) checkPrefix(holder string, size uint64, root mtc.Hash
 func (d *rollbackDetector) checkArchivedPrefix(holder string, size uint64, root mtc.Hash) {
 	log, heldCount := d.log, int(countTrue(size > d.state.GetPublishedSize()))
 	d.check.contradictionCount += heldCount
-	var attempt func()
-	attempt = func() {
+	d.RunWithRetries(func(retry func(time.Duration)) {
 		leadertask.RunOffLoop(d.Runner, func() (string, error) { return compareRoot(log, holder, size, root) },
-			func(error) { d.After(lateQueryInterval, attempt) },
+			func(error) { retry(lateQueryInterval) },
 			func(contradiction string) {
 				d.check.contradictionCount -= heldCount
 				d.checkResponse(func() (string, error) { return contradiction, nil }, func(error) { d.advanceLeader() })
 			})
-	}
-	attempt()
+	})
 }
 
 func compareRoot(log *logstore.Log, holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
@@ -295,13 +324,12 @@ func (d *rollbackDetector) checkLogResponse(logNumber uint16, findContradiction 
 		return
 	}
 	d.check.contradictionCount++
-	var attempt func()
-	retryOnError := func(err error) {
-		if err != nil {
-			d.After(leadertask.RetryDelay, attempt)
+	d.RunWithRetries(func(retry func(time.Duration)) {
+		retryOnError := func(err error) {
+			if err != nil {
+				retry(leadertask.RetryDelay)
+			}
 		}
-	}
-	attempt = func() {
 		d.replica.Read(func(err error) {
 			if err != nil || !d.IsActive() {
 				retryOnError(err)
@@ -312,8 +340,7 @@ func (d *rollbackDetector) checkLogResponse(logNumber uint16, findContradiction 
 				done(err)
 			}
 		})
-	}
-	attempt()
+	})
 }
 
 // commitHalt halts for a contradiction in log logNumber.
@@ -322,21 +349,11 @@ func (d *rollbackDetector) commitHalt(logNumber uint16, reason string, done func
 	case logNumber < d.log.Number:
 		reason = fmt.Sprintf("%s; log %d is open again", reason, first)
 		d.commit(&state.Command{Reopening: &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: reason}}, done)
-	case first < d.log.Number && d.awaitsClosedLogComparison():
+	case first < d.log.Number && d.history.awaitsClosedLogComparison():
 		done(errNoResponse) // After a restore of the current log, no leader would compare the closed ones.
 	default:
 		d.commit(&state.Command{HaltReason: reason}, done)
 	}
-}
-
-// awaitsClosedLogComparison reports whether a reader that the operator has not waived has yet to compare the closed logs.
-func (d *rollbackDetector) awaitsClosedLogComparison() bool {
-	for i, isCompared := range d.history.closedLogsCompared {
-		if !isCompared && !slices.Contains(d.history.waiver.ReaderIndexes, i) {
-			return true
-		}
-	}
-	return false
 }
 
 // advanceRollbackCheck passes the check with a linearizable read after the answers.

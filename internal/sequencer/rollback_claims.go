@@ -87,40 +87,6 @@ func (d *rollbackDetector) examineInconsistency(mirror Mirror) {
 	})
 }
 
-// queryPendingSize compares a log with the pending size of a mirror that implements only tlog-mirror. A size beyond the
-// log halts the sequencer. One between the last seal and the end of the log delays the history check until a seal record or
-// the mirror's cosigned checkpoint supplies its root, and halts the sequencer too if that check has passed.
-func (d *rollbackDetector) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
-	origin := mtc.LogOrigin(d.ca.ID, logNumber)
-	mirrorclient.FetchPendingSize(d.loop, mirror.Transport, origin, d.signer, func(size uint64, err error) {
-		var sealedSize uint64
-		if logNumber <= d.log.Number {
-			sealedSize = d.state.GetLog(logNumber).Seal.Size
-		}
-		switch {
-		case !d.IsActive():
-		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && logNumber != d.log.Number:
-			done(nil) // For the current log, the status may come from a gateway whose mirror is down.
-		case err != nil || size <= sealedSize || logNumber == d.log.Number && size <= d.history.recordedSize:
-			done(err)
-		default:
-			mirrorclient.FetchCheckpoint(d.loop, mirror.getMonitoringTransport(), "/"+mtc.OriginHash(origin), origin, d.signer.Verifier(),
-				func(cosigned *mtc.SignedCheckpoint, _ error) {
-					d.checkMirrorCheckpoint(mirror, logNumber, cosigned, func(err error) {
-						switch {
-						case !d.IsActive() || cosigned != nil && cosigned.Size >= size || logNumber < d.getFirstCheckedLog():
-							done(err)
-						case !d.history.isVerified && logNumber == d.log.Number && size <= d.state.GetCurrentLog().Size:
-							done(fmt.Errorf("it claims pending size %d of log %d: %w", size, logNumber, errUnsealedSize))
-						default:
-							d.haltForClaim(mirror, logNumber, size, sealedSize)
-						}
-					})
-				})
-		}
-	})
-}
-
 // fetchCosignedCheckpoint passes done the mirror's checkpoint of the current log, or nil if it has none. A bucket responds
 // with 403 for a missing key, so that status means nil if add-checkpoint confirms that the mirror has nothing.
 func (d *rollbackDetector) fetchCosignedCheckpoint(mirror Mirror, done func(*mtc.SignedCheckpoint, error)) {

@@ -1,10 +1,13 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -40,15 +43,45 @@ func computeDeadline(entry *sequencerapi.RunEntry, now int64) int64 {
 	return deadline
 }
 
+// runAdmitter accepts the shards' runs while the other parts of the leader keep up, and proposes them.
+type runAdmitter struct {
+	leader *leader
+
+	proposedEntryCount uint64 // in runs that are admitted but not applied
+	// unmappedRuns holds each stream's last applied run whose first sequence number got no range. No number of that run
+	// can claim an entry later. A shard that gets no outcome submits again from its first undecided number.
+	unmappedRuns map[state.StreamID]state.SequenceInterval
+}
+
+// checkAdmission returns why the leader accepts no runs, or nil (I6).
+func (a *runAdmitter) checkAdmission() error {
+	l := a.leader
+	if l.halted {
+		return l.state.NewHaltError()
+	}
+	if err := l.detector.checkPassed(); err != nil {
+		return err
+	}
+	if l.loop.Monotonic() < l.drainDeadline {
+		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
+	}
+	log := l.state.GetCurrentLog()
+	if uncertifiedCount := log.Size + a.proposedEntryCount - log.CertifiedSize; uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries {
+		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
+	}
+	return cmp.Or(l.recorder.checkProgress(), l.certifier.checkProgress())
+}
+
 // handleSubmit proposes encoded, which is the command for run.
-func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(*sequencerapi.SubmitReply, error)) {
+func (a *runAdmitter) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(*sequencerapi.SubmitReply, error)) {
+	l := a.leader
 	entryCount := uint64(len(run.Entries))
 	if entryCount > sequencerapi.MaxRunEntries || run.FirstSequence > mtc.MaxTreeSize {
 		reply(nil, newRejection("run has %d entries from sequence number %d; the limits are %d and %d",
 			entryCount, run.FirstSequence, sequencerapi.MaxRunEntries, uint64(mtc.MaxTreeSize)))
 		return
 	}
-	if err := l.checkAdmission(); err != nil {
+	if err := a.checkAdmission(); err != nil {
 		l.metrics.rejectedRuns.Inc()
 		reply(nil, err)
 		return
@@ -70,13 +103,13 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 			return
 		}
 	}
-	l.proposedEntryCount += entryCount
+	a.proposedEntryCount += entryCount
 	nextRunDelay := l.certifier.scheduler.scheduleRun(run.Shard, entryCount)
 	finish := func(result any, err error) {
-		l.proposedEntryCount -= entryCount
+		a.proposedEntryCount -= entryCount
 		if err == nil {
 			result.(*sequencerapi.SubmitReply).NextRunDelay = nextRunDelay
-			err = markUnavailable(l.recordUnmappedRun(id, interval))
+			err = markUnavailable(a.recordUnmappedRun(id, interval))
 		}
 		replyWithResult(reply)(result, err)
 	}
@@ -97,13 +130,14 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 }
 
 // recordUnmappedRun adds run, which has been applied, to unmappedRuns if its first sequence number has no range.
-func (l *leader) recordUnmappedRun(id state.StreamID, run state.SequenceInterval) error {
+func (a *runAdmitter) recordUnmappedRun(id state.StreamID, run state.SequenceInterval) error {
+	l := a.leader
 	if !l.IsActive() || !l.state.HasUnclaimedEntries() {
 		return nil
 	}
 	isMapped, err := state.IsSequenceMapped(l.replica.State(), id, run.Start)
 	if err == nil && !isMapped {
-		l.unmappedRuns[id] = run
+		a.unmappedRuns[id] = run
 	}
 	return err
 }
@@ -121,7 +155,7 @@ func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedReques
 		// Apart from a recovery, which the timeout covers, only a certification adds outcomes.
 		if certified := mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().CertifiedSize); certified != examinedAt {
 			examinedAt = certified
-			outcomes, err = l.state.ListOutcomes(l.replica.State(), id, request.FirstSequence, l.leader.unmappedRuns[id])
+			outcomes, err = l.state.ListOutcomes(l.replica.State(), id, request.FirstSequence, l.leader.runs.unmappedRuns[id])
 		}
 		return err != nil || len(outcomes) > 0
 	}, func(bool) {

@@ -174,7 +174,7 @@ func (a *sealRecordAttempt) callMirrors(signed *mirrorapi.SignedSeal) {
 			if hasStored[i] = err == nil; err == nil && a.config.hasQuorum(hasStored, a.loop.Now()) {
 				a.finish(nil)
 			}
-			a.countResponse("mirror "+mirror.Verifier.ID().String(), err)
+			a.countResponse(mirror.describe(), err)
 		})
 	}
 }

@@ -82,7 +82,7 @@ func (s *Sequencer) updateStatus() {
 		status.Reason += `; see docs/operation/recovery.md, and run "mtca admin recover"`
 	}
 	if l := s.leader; l != nil && s.state.GetHaltReason() == "" {
-		if err := l.checkAdmission(); err != nil {
+		if err := l.runs.checkAdmission(); err != nil {
 			status.Reason = err.Error()
 		}
 		for i, uploader := range l.certifier.uploaders {

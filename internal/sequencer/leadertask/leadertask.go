@@ -52,6 +52,14 @@ func (r *Runner) StartTask(t *Task, name string, step func(finish func(error))) 
 	})
 }
 
+// RunWithRetries calls attempt at once. An attempt that fails calls retry, which repeats it after delay unless the leadership
+// has ended. It suits a job that runs until it succeeds once, whereas a Task is started again whenever its work is due.
+func (r *Runner) RunWithRetries(attempt func(retry func(delay time.Duration))) {
+	attempt(func(delay time.Duration) {
+		r.After(delay, func() { r.RunWithRetries(attempt) })
+	})
+}
+
 // RunOffLoop calls work off the loop, and then next on it, or fail if work fails. It calls neither once the leadership has ended.
 func RunOffLoop[T any](r *Runner, work func() (T, error), fail func(error), next func(T)) {
 	var result T
