@@ -66,3 +66,21 @@ docs/performance.md has the last run of each scenario. The others:
   it does not show which of the two mattered.
 - One `mirror-outage` run was stopped after a minute to free its cores, because the gate was about to change.
 - `empty-disks` and `old-disks` ran before the gate changed, and `random` before stale handshakes were served newest first.
+
+## Incidents of other operators
+
+Each test runs on a cluster under load, and ends with `mtca-sim check`.
+
+| Incident | Fault | Test |
+|---|---|---|
+| Venafi log, 2017 | Every CA node returns from a backup. | `TestIncidentEveryCANodeRestoredFromBackup` |
+| Yeti 2022 | A bit flips in the newest stored entries, or on the way to a mirror. | `TestIncidentFlippedBitInNewestStoredEntries`, `TestIncidentUploadEncoding` |
+| Raio | Writes fail, and fail again during the recovery. | `TestIncidentWriteErrorsDuringRecovery` |
+| Mammoth2024h1 | The disks of the leaders, and then of 3 mirrors, are full. | `TestIncidentFullDisks` |
+| Nessie 2025 | At least 3 times the capacity is offered while a mirror is paused for 30 s. | `TestIncidentOverloadWithDelayedMirror`, scenario *overload-delayed-mirror* |
+| Sunlight | A leader resumes after its successor has issued 1,000 certificates. | `TestIncidentPausedLeaderResumes` |
+| Tessera | One mirror misses requests and another's responses are lost; then the quorum needs both. | `TestIncidentMirrorsMissRequestsAndResponses` |
+| Azul | The other side encodes `add-entries` from the specification alone. | `TestIncidentUploadEncoding` |
+| Boulder | Two frontends finalize one order and crash. | `TestIncidentConcurrentFinalizationAndFrontendCrash` |
+| etcd | An erased and a lagging replica are the only ones left. | `TestIncidentErasedReplicaAndLaggingReplica` |
+| etcd | A deposed leader gets the requests of a deactivated account. | `TestIncidentFormerLeaderAfterDeactivation` |
