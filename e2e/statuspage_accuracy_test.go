@@ -81,8 +81,8 @@ func TestStatusPageShowsNothingStaleOrUnverified(t *testing.T) {
 		testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(740, 360)))
 		tab.evaluateScript("scrollTo(0, 0)")
 		tab.lookUp(string(valid.PEM), "Valid", "Standalone proof")
-		checkEqual(t, "the verdict is visible", tab.evaluateScript(
-			`(box => box.top >= 0 && box.bottom <= innerHeight)(document.querySelector(".verdict").getBoundingClientRect())`), "true")
+		checkEqual(t, "the result is visible", tab.evaluateScript(
+			`(box => box.top >= 0 && box.bottom <= innerHeight)(document.querySelector(".result-summary").getBoundingClientRect())`), "true")
 		for _, size := range [][2]int64{{360, 740}, {740, 360}} {
 			testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(size[0], size[1])))
 			waitForCondition(t, "the proof fills its figure without being scaled", func() bool {

@@ -141,7 +141,7 @@ func checkLookups(t *testing.T, tab browserTab, cluster *testcluster.Cluster, is
 	runSequencerCommand(cluster, "revoke", "--serial", formatSerial(issued), "--reason", "superseded")
 	waitForCondition(t, "the page shows the revocation", func() bool {
 		tab.lookUp(formatSerial(issued), name, "Landmark-relative proof")
-		return strings.HasPrefix(tab.evaluateScript(`document.querySelector(".verdict").innerText`), "Revoked")
+		return strings.HasPrefix(tab.evaluateScript(`document.querySelector(".result-summary").innerText`), "Revoked")
 	})
 }
 

@@ -192,7 +192,7 @@ type auditSearch struct {
 	caIDs  []mtc.TrustAnchorID
 	output io.Writer
 	isJSON bool
-	// records holds the encoded records that are not printed yet.
+	// records contains the encoded records that are not printed yet.
 	records      map[string]recordOrder
 	printedCount int
 	err          error

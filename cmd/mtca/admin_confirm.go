@@ -26,19 +26,19 @@ func (f confirmationFlag) confirmAction(ctx context.Context, preview string) err
 		return unconfirmed // The input of a script is meant for other commands.
 	}
 	fmt.Fprint(os.Stderr, `Type "yes" to continue: `)
-	answers := make(chan string, 1)
+	lines := make(chan string, 1)
 	go func() {
-		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // After an error, the answer is incomplete.
-		answers <- answer
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n') // After an error, the line is incomplete.
+		lines <- line
 	}()
-	var answer string
+	var line string
 	select {
-	case answer = <-answers:
+	case line = <-lines:
 	case <-ctx.Done():
 	}
-	if !strings.HasSuffix(answer, "\n") {
+	if !strings.HasSuffix(line, "\n") {
 		fmt.Fprintln(os.Stderr)
-	} else if strings.EqualFold(strings.TrimSpace(answer), "yes") {
+	} else if strings.EqualFold(strings.TrimSpace(line), "yes") {
 		return nil
 	}
 	return unconfirmed

@@ -27,7 +27,7 @@ Example:
   mtca admin discard-pending --config /etc/mtca/mirror-1/node.toml --origin oid/1.3.6.1.4.1.32473.1.0.1`
 }
 
-// fetchLogStatus returns zero sizes for an unknown origin, which the operation refuses.
+// fetchLogStatus returns zero sizes for an unknown origin, which the operation rejects.
 func (c *discardPendingCommand) fetchLogStatus(ctx context.Context) (log mirror.LogStatus, err error) {
 	settings, err := config.LoadNode(c.Config)
 	if err != nil {

@@ -78,7 +78,7 @@ func reportWALArchive(cluster *config.Cluster, isImplicit bool) {
 	}
 }
 
-// isRecordFile reports whether an update would compare the cluster file with itself, and so refuse and apply nothing.
+// isRecordFile reports whether an update would compare the cluster file with itself, and so would neither reject nor apply a change.
 func (c *initCommand) isRecordFile() bool {
 	input, inputError := os.Stat(c.Cluster)
 	record, recordError := os.Stat(filepath.Join(c.Out, provision.RecordFile))

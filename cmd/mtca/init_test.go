@@ -36,6 +36,6 @@ func TestUpdateRejectsItsOwnRecordAsTheClusterFile(t *testing.T) {
 	edited := strings.ReplaceAll(string(testutil.Must(os.ReadFile(record))), "node1.ca.", "node4.ca.")
 	testutil.RequireNoError(t, os.WriteFile(record, []byte(edited), 0o600))
 	if err := (&initCommand{Cluster: record, Out: directory, Update: true}).Run(); !strings.Contains(fmt.Sprint(err), "pass a copy") {
-		t.Errorf("the error is %v, expected a refusal of the record", err)
+		t.Errorf("the error is %v, expected a rejection of the record", err)
 	}
 }

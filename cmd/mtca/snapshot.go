@@ -34,7 +34,7 @@ Example:
 	mtca snapshot --trust trust.json --log-url http://127.0.0.1:14100/1 --out snapshot.json`
 }
 
-// logURLFlag holds the --log-url and --contact flags of the commands that read from the CA.
+// logURLFlag contains the --log-url and --contact flags of the commands that read from the CA.
 type logURLFlag struct {
 	LogURL  string `name:"log-url" placeholder:"URL" help:"URL of the CA's log, such as https://ca.example/1. Default: from the CA certificate."`
 	Contact string `env:"MTCA_CONTACT" placeholder:"ADDRESS" help:"Your email address or https URL, for the User-Agent. Some mirrors limit the rate of clients without one."`

@@ -29,7 +29,7 @@ const (
 	minCheckInterval   = 100 * time.Millisecond
 )
 
-// acmeServerFlags holds the flags of the commands that are ACME clients.
+// acmeServerFlags contains the flags of the commands that are ACME clients.
 type acmeServerFlags struct {
 	Directory string        `xor:"server" required:"" placeholder:"URL" help:"ACME directory. There is no default server."`
 	Endpoints string        `xor:"server" required:"" placeholder:"FILE" help:"endpoints.json of \"mtca dev\". It supplies the directory, the trusted roots and both challenge types."`
@@ -87,7 +87,7 @@ func explainUntrustedServer(err error) error {
 	return err
 }
 
-// subscriberFlags holds the flags of the commands that obtain certificates.
+// subscriberFlags contains the flags of the commands that obtain certificates.
 type subscriberFlags struct {
 	Names []string `arg:"" name:"name" help:"DNS names, wildcards or IP addresses."`
 
@@ -167,7 +167,7 @@ func readMACKey(path string) ([]byte, error) {
 	text := strings.NewReplacer("+", "-", "/", "_").Replace(strings.TrimRight(strings.Join(strings.Fields(string(content)), ""), "="))
 	key, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(key) == 0 {
-		return nil, fmt.Errorf("%s does not hold just a key in base64url", path)
+		return nil, fmt.Errorf("%s does not contain just a key in base64url", path)
 	}
 	return key, nil
 }

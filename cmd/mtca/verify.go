@@ -52,8 +52,8 @@ func (f trustFlag) loadPolicy() (*verify.Policy, error) {
 	return verify.NewPolicy(trust)
 }
 
-// verdict is the output of verifyCommand for one certificate.
-type verdict struct {
+// verificationResult is the output of verifyCommand for one certificate.
+type verificationResult struct {
 	File  string `json:"file"`
 	Valid bool   `json:"valid"`
 	Error string `json:"error,omitempty"`
@@ -66,7 +66,7 @@ type verdict struct {
 	detail    string
 }
 
-// getOptions refuses the values that verify.Options takes for absent ones, so that an unset shell variable skips no check.
+// getOptions rejects the values that verify.Options takes for absent ones, so that an unset shell variable skips no check.
 func (c *verifyCommand) getOptions() (options verify.Options, err error) {
 	if c.At != nil {
 		if options.Time = *c.At; options.Time.IsZero() {
@@ -97,11 +97,11 @@ func (c *verifyCommand) Run() error {
 	}
 	var certificateCount, invalidCount int
 	for _, path := range c.Certificates {
-		for _, verdict := range c.verifyFile(verifier, path, options) {
-			if certificateCount++; !verdict.Valid {
+		for _, result := range c.verifyFile(verifier, path, options) {
+			if certificateCount++; !result.Valid {
 				invalidCount++
 			}
-			if err := c.printResult(verdict); err != nil {
+			if err := c.printResult(result); err != nil {
 				return err
 			}
 		}
@@ -162,23 +162,23 @@ func (c *verifyCommand) verifyCertificate(verifier *verify.Verifier, der []byte,
 	return result, nil
 }
 
-func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string, options verify.Options) []verdict {
+func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string, options verify.Options) []verificationResult {
 	data, err := inputfile.Read(path)
 	if err != nil {
-		return []verdict{{File: path, Error: err.Error()}}
+		return []verificationResult{{File: path, Error: err.Error()}}
 	}
 	certificates, err := verify.DecodeCertificates(data)
 	if err != nil {
-		return []verdict{{File: path, Error: err.Error()}}
+		return []verificationResult{{File: path, Error: err.Error()}}
 	}
-	var verdicts []verdict
+	var results []verificationResult
 	for _, der := range certificates {
 		result, err := c.verifyCertificate(verifier, der, options)
 		if err != nil {
-			verdicts = append(verdicts, verdict{File: path, Error: err.Error()})
+			results = append(results, verificationResult{File: path, Error: err.Error()})
 			continue
 		}
-		valid := verdict{
+		valid := verificationResult{
 			File: path, Valid: true, Form: "landmark-relative", detail: fmt.Sprintf("cosigned by the CA and mirrors %v", result.Mirrors),
 			CAID: result.Issuer, LogNumber: result.Serial.LogNumber(), Index: new(result.Serial.Index()), NotAfter: result.Certificate.NotAfter,
 		}
@@ -191,12 +191,12 @@ func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string, optio
 		if len(verifier.Policy().ListCAs()) > 1 {
 			valid.detail = fmt.Sprintf("CA %v, %s", result.Issuer, valid.detail)
 		}
-		verdicts = append(verdicts, valid)
+		results = append(results, valid)
 	}
-	return verdicts
+	return results
 }
 
-func (c *verifyCommand) printResult(v verdict) (err error) {
+func (c *verifyCommand) printResult(v verificationResult) (err error) {
 	switch {
 	case c.JSON:
 		return printJSONLine(v)

@@ -7,7 +7,7 @@ import (
 )
 
 // The AppendJSON methods give the same bytes as json.Marshal, which takes 7 times as long for the objects that
-// each order exchanges. A test sets every field, so that none can be missing here.
+// each order transfers. A test sets every field, so that none can be missing here.
 
 // AppendJSON appends the encoding of o.
 func (o *Order) AppendJSON(text []byte) []byte {

@@ -14,7 +14,7 @@ const (
 	MediaTypeChainWithProperties = "application/pem-certificate-chain-with-properties"
 )
 
-// Base64URLAlphabet holds the characters of nonces and tokens.
+// Base64URLAlphabet contains the characters of nonces and tokens.
 const Base64URLAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
 
 // Directory lists the entry points of a server (RFC 8555, Section 7.1.1; RFC 9773, Section 3).

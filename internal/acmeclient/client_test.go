@@ -21,7 +21,7 @@ import (
 
 // The complete protocol runs against an independent server in the tests of package certrequest.
 
-// scriptedTransport answers each POST with its next response, and repeats the last one. A zero
+// scriptedTransport responds to each POST with its next response, and repeats the last one. A zero
 // response is a connection error.
 type scriptedTransport struct {
 	responses []Response
@@ -61,8 +61,8 @@ func TestRetries(t *testing.T) {
 		{"bad nonce and lost connection", []Response{badNonce, {}, success}, false, true, 3, 0},
 		{"endless bad nonces", []Response{badNonce}, true, false, 1 + maxNonceRetries, 0},
 		{"dead server", []Response{{}}, false, false, 1 + maxConnectionRetries, 0},
-		{"refusal", []Response{overloaded, success}, false, false, 1, 0},
-		{"refusal with Retry", []Response{overloaded, success}, true, true, 2, 7 * time.Second},
+		{"rejection", []Response{overloaded, success}, false, false, 1, 0},
+		{"rejection with Retry", []Response{overloaded, success}, true, true, 2, 7 * time.Second},
 		{"Retry-After beyond the deadline", []Response{overloaded}, true, false, 3, 14 * time.Second},
 		{"permanent error", []Response{{StatusCode: http.StatusNotFound}}, true, false, 1, 0},
 	} {

@@ -102,7 +102,7 @@ func (c *Client) ReadAuthorization(ctx context.Context, account *Account, author
 	return nil
 }
 
-// CompleteAuthorization answers a challenge if authorization is pending, and waits for the result.
+// CompleteAuthorization responds to a challenge if authorization is pending, and waits for the result.
 func (c *Client) CompleteAuthorization(ctx context.Context, account *Account, authorization *Authorization, solver Solver) error {
 	name := authorization.Identifier.Value
 	cleanUp, err := c.RespondToChallenge(ctx, account, authorization, solver)

@@ -36,14 +36,14 @@ const cleanUpTimeout = time.Minute
 
 // Solver provisions challenge responses.
 type Solver interface {
-	// ChallengeType returns the one type that the solver answers.
+	// ChallengeType returns the one type that the solver solves.
 	ChallengeType() acme.ChallengeType
 	// Present returns once a validator can read the response. The client calls cleanUp afterwards.
 	// identifier is one of the order's, without a wildcard label, and token is base64url.
 	Present(ctx context.Context, identifier acme.Identifier, token, keyAuthorization string) (cleanUp func(), err error)
 }
 
-// ListenerSolver answers http-01 on Address, which it binds only during a challenge.
+// ListenerSolver solves http-01 on Address, which it binds only during a challenge.
 type ListenerSolver struct {
 	Address string
 }
@@ -53,7 +53,7 @@ func (ListenerSolver) ChallengeType() acme.ChallengeType { return acme.Challenge
 
 // Present implements Solver.
 func (s ListenerSolver) Present(_ context.Context, _ acme.Identifier, token, keyAuthorization string) (func(), error) {
-	listener, err := exclusive.Listen(s.Address) // A child process holds the previous challenge's socket from its fork to its exec.
+	listener, err := exclusive.Listen(s.Address) // A child process keeps the previous challenge's socket from its fork to its exec.
 	if err != nil {
 		return nil, fmt.Errorf("answer http-01: %w", err)
 	}
@@ -69,7 +69,7 @@ func (s ListenerSolver) Present(_ context.Context, _ acme.Identifier, token, key
 	}, nil
 }
 
-// WebrootSolver answers http-01 with a file below Directory, which a running web server serves.
+// WebrootSolver solves http-01 with a file below Directory, which a running web server serves.
 type WebrootSolver struct {
 	Directory string
 }
@@ -105,7 +105,7 @@ func createPublicDirectory(path string) error {
 	return os.Chmod(path, info.Mode()&fs.ModeSetgid|0o755)
 }
 
-// DNSSolver answers dns-01 (RFC 8555, Section 8.4).
+// DNSSolver solves dns-01 (RFC 8555, Section 8.4).
 type DNSSolver struct {
 	// ChangeRecord performs action, "add" or "remove", on one TXT record, and returns once it is visible.
 	ChangeRecord func(ctx context.Context, action, name, value string) error
@@ -140,7 +140,7 @@ func (s DNSSolver) Present(ctx context.Context, identifier acme.Identifier, _, k
 	}, s.ChangeRecord(ctx, "add", name, value)
 }
 
-// PersistSolver answers dns-persist-01, whose records the subscriber has published beforehand.
+// PersistSolver solves dns-persist-01, whose records the subscriber has published beforehand.
 type PersistSolver struct{}
 
 // ChallengeType implements Solver.

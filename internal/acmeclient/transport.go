@@ -27,7 +27,7 @@ type Request struct {
 	Body   []byte
 }
 
-// Response holds the parts of an HTTP response that ACME uses.
+// Response contains the parts of an HTTP response that ACME uses.
 type Response struct {
 	StatusCode int
 	Nonce      string

@@ -70,7 +70,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) deny(writer http.ResponseWriter, request *http.Request, reason string, status int) {
 	event := newEvent(StageDenied, request)
 	event.Err = errors.New(reason)
-	_ = s.record(event) // The request is refused either way.
+	_ = s.record(event) // The request is rejected either way.
 	http.Error(writer, reason, status)
 }
 
@@ -86,7 +86,7 @@ func isFromSameMachine(request *http.Request) bool {
 }
 
 // Handle registers handler, which may block. The operator sees the text of its error. The audit trail records the
-// request before handler runs, and the reply before the operator gets it, so neither may hold a secret.
+// request before handler runs, and the reply before the operator gets it, so neither may contain a secret.
 func (o Operation[Request, Reply]) Handle(server *Server, handler func(context.Context, *Request) (*Reply, error)) {
 	o.register(server, func(httpRequest *http.Request, request *Request) (*Reply, error) {
 		event := newEvent(StageStarted, httpRequest)
@@ -100,7 +100,7 @@ func (o Operation[Request, Reply]) Handle(server *Server, handler func(context.C
 			event.setMessage(reply)
 		}
 		if err := server.record(event); err != nil {
-			server.logger.Error("the audit trail lacks the outcome of an admin operation", "operation", string(o), "error", err)
+			server.logger.Error("the audit trail is missing the outcome of an admin operation", "operation", string(o), "error", err)
 		}
 		return reply, err
 	})

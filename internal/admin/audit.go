@@ -69,7 +69,7 @@ func (e *Event) setMessage(message any) {
 	}
 }
 
-// SetRecorder must precede the first request. record may block. If it fails in StageStarted, the operation is refused.
+// SetRecorder must precede the first request. record may block. If it fails in StageStarted, the operation is rejected.
 func (s *Server) SetRecorder(record func(*Event) error) { s.record = record }
 
 // describeOperator names the user of this process, and the one who ran sudo.

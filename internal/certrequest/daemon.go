@@ -35,11 +35,11 @@ type task struct {
 
 // increaseBackoff returns the delay, at most limit, after the failure err.
 func (t *task) increaseBackoff(err error, limit time.Duration) time.Duration {
-	floor := minBackoff
+	lowerBound := minBackoff
 	if _, isInvalid := errors.AsType[*acmeclient.InvalidError](err); isInvalid {
-		floor = minValidationBackoff
+		lowerBound = minValidationBackoff
 	}
-	t.backoff = min(max(2*t.backoff, floor), maxBackoff, limit)
+	t.backoff = min(max(2*t.backoff, lowerBound), maxBackoff, limit)
 	delay := t.backoff - rand.N(t.backoff/2+1) // Jitter spreads the subscribers after an outage.
 	if problem, isProblem := errors.AsType[*acme.Problem](err); isProblem {
 		delay = max(delay, min(time.Duration(problem.RetryAfterSeconds)*time.Second, limit))

@@ -71,10 +71,10 @@ func TestRunOmitsReplacesIfTheServerCannotTakeIt(t *testing.T) {
 }
 
 func TestRunChangesTheKeyOnlyWithItsCertificate(t *testing.T) {
-	refusals := make(chan string, 2)
+	rejections := make(chan string, 2)
 	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if strings.Contains(request.URL.Path, "finalize") && len(refusals) > 0 {
-			writeProblem(writer, http.StatusBadRequest, acme.BadCSR, <-refusals)
+		if strings.Contains(request.URL.Path, "finalize") && len(rejections) > 0 {
+			writeProblem(writer, http.StatusBadRequest, acme.BadCSR, <-rejections)
 			return
 		}
 		next.ServeHTTP(writer, request)
@@ -87,7 +87,7 @@ func TestRunChangesTheKeyOnlyWithItsCertificate(t *testing.T) {
 		t.Helper()
 		expected := testutil.ReadTree(t, config.OutputDirectory)
 		for _, detail := range details {
-			refusals <- detail
+			rejections <- detail
 		}
 		expectFailure(t, config, "another cause")
 		if actual := testutil.ReadTree(t, config.OutputDirectory); !maps.Equal(actual, expected) {
@@ -97,7 +97,7 @@ func TestRunChangesTheKeyOnlyWithItsCertificate(t *testing.T) {
 	checkFailureChangesNothing("another cause")
 	checkFailureChangesNothing("the key is compromised", "another cause")
 
-	refusals <- "the key is compromised"
+	rejections <- "the key is compromised"
 	if keyType := describeKey(runAndLoad(t, config).Leaf.PublicKey); keyType != "p384" {
 		t.Errorf("the new key has type %s, expected p384", keyType)
 	}
@@ -171,7 +171,7 @@ func (f writerFunc) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func TestDaemonWithoutCertificateStopsAtARefusal(t *testing.T) {
+func TestDaemonWithoutCertificateStopsAtARejection(t *testing.T) {
 	config, _ := startServer(t, nil)
 	config.CheckInterval, config.AgreeToTerms = time.Hour, false
 	if err := RunDaemon(t.Context(), config); err == nil || !strings.Contains(err.Error(), "--agree-to-terms") {

@@ -53,13 +53,13 @@ func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) e
 	return r.saveFiles(files)
 }
 
-// removeStaleFile adds the removal of file to files, unless it holds a certificate for the current names and key, which isCurrent accepts.
+// removeStaleFile adds the removal of file to files, unless it contains a certificate for the current names and key, which isCurrent accepts.
 func (r *requester) removeStaleFile(files durablefile.Set, state *orderState, file string, isCurrent func(*x509.Certificate) bool) {
 	leaf, err := r.loadLeaf(file)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && state.matchesChecksum(r.OutputDirectory, file) &&
 		acmeclient.CheckCertificate(leaf, r.Names, r.key.publicKeyInfo) == nil && isCurrent(leaf) {
 		return
 	}
-	fmt.Fprintf(r.Output, "Removing %s, which is damaged, replaced or revoked.\n", r.findPath(file))
+	fmt.Fprintf(r.Output, "Removing %s, which is corrupt, replaced or revoked.\n", r.findPath(file))
 	files[file] = nil
 }

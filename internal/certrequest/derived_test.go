@@ -26,7 +26,7 @@ func TestRunRepairsDerivedFiles(t *testing.T) {
 		}
 		expected := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: runAndLoad(t, config).Leaf.Raw})
 		if plain := testutil.Must(os.ReadFile(findPath(PlainFile))); string(plain) != string(expected) {
-			t.Errorf("%s holds %q, expected only the current certificate", PlainFile, plain)
+			t.Errorf("%s contains %q, expected only the current certificate", PlainFile, plain)
 		}
 		if _, err := os.Stat(findPath(LandmarkFile)); err == nil {
 			t.Errorf("a stale %s of %d bytes was kept", LandmarkFile, len(content))
@@ -82,6 +82,6 @@ func TestWaitingRunDoesNotSaveAReplacedCertificate(t *testing.T) {
 	certificate <- replaced
 	runs.Wait()
 	if _, err := os.Stat(filepath.Join(config.OutputDirectory, LandmarkFile)); err == nil {
-		t.Errorf("%s holds the replaced certificate", LandmarkFile)
+		t.Errorf("%s contains the replaced certificate", LandmarkFile)
 	}
 }

@@ -25,7 +25,7 @@ import (
 const (
 	KeyFile        = "key.pem"
 	StandaloneFile = "standalone.pem"
-	// PlainFile holds only the certificate of StandaloneFile, for programs that refuse other PEM blocks.
+	// PlainFile contains only the certificate of StandaloneFile, for programs that reject other PEM blocks.
 	PlainFile = "standalone-plain.pem"
 	// LandmarkFile, if it exists, is the other form of StandaloneFile.
 	LandmarkFile = "landmark.pem"
@@ -50,7 +50,7 @@ type orderState struct {
 	PreviousWindowStart int64 `json:"previous_window_start,omitzero"`
 	// WindowStart is the start of this certificate's renewal window when a run first saw it, or 0.
 	WindowStart int64 `json:"window_start,omitzero"`
-	// Checksums holds the checksum of each certificate by file name. A file without one is not checked.
+	// Checksums contains the checksum of each certificate by file name. A file without one is not checked.
 	Checksums map[string]string `json:"checksums,omitempty"`
 }
 

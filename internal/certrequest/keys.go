@@ -57,8 +57,8 @@ func generateCertificateKey(keyType string) (certificateKey, error) {
 	return certificateKey{Signer: key, publicKeyInfo: publicKeyInfo, isNew: true}, err
 }
 
-// isCompromiseReport reports whether err refuses a certificate request because its key is compromised. ACME has no
-// problem type for that, and a key that is refused for another reason must not be replaced.
+// isCompromiseReport reports whether err rejects a certificate request because its key is compromised. ACME has no
+// problem type for that, and a key that is rejected for another reason must not be replaced.
 func isCompromiseReport(err error) bool {
 	problem, isProblem := errors.AsType[*acme.Problem](err)
 	return isProblem && (problem.Type == acme.BadCSR || problem.Type == acme.BadPublicKey) && strings.Contains(strings.ToLower(problem.Detail), "compromise")

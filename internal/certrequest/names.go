@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// NormalizeNames returns DNS names, wildcards and IP addresses in the form that certificates hold,
+// NormalizeNames returns DNS names, wildcards and IP addresses in the form that certificates contain,
 // in the given order.
 func NormalizeNames(names []string) ([]string, error) {
 	var normalized []string

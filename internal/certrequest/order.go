@@ -125,7 +125,7 @@ func (r *requester) printPersistentRecords(identifiers []acme.Identifier) {
 	}
 }
 
-// createOrder omits "replaces" if the server rejects it, as when the order of a failed run holds it, or the certificate is another account's.
+// createOrder omits "replaces" if the server rejects it, as when the order of a failed run has reserved it, or the certificate is another account's.
 // If the new order then exceeds a rate limit, the result is that earlier order, which may be exempt.
 func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) (*acmeclient.Order, error) {
 	order, err := r.client.CreateOrder(ctx, r.account, request)

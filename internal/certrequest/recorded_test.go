@@ -66,11 +66,11 @@ func TestCertificateWhoseWindowMovedLateIsNotKept(t *testing.T) {
 	windowStart.Add(-3600)
 	runAndLoad(t, config)
 	if _, err := os.Stat(previousPath); err == nil {
-		t.Errorf("%s holds a certificate whose window was moved", PreviousLandmarkFile)
+		t.Errorf("%s contains a certificate whose window was moved", PreviousLandmarkFile)
 	}
 }
 
-func TestCertificateWithADamagedProofIsReplaced(t *testing.T) { checkRepairOfBlock(t, 1) }
+func TestCertificateWithACorruptProofIsReplaced(t *testing.T) { checkRepairOfBlock(t, 1) }
 
 func TestCertificateWithCorruptPropertiesIsReplaced(t *testing.T) { checkRepairOfBlock(t, 0) }
 
@@ -89,10 +89,10 @@ func checkRepairOfBlock(t *testing.T, blockIndex int) {
 		certificate, rest := pem.Decode(rest)
 		block := []*pem.Block{properties, certificate}[blockIndex]
 		block.Bytes[len(block.Bytes)-1] ^= 1
-		damaged := slices.Concat(pem.EncodeToMemory(properties), pem.EncodeToMemory(certificate), rest)
-		testutil.RequireNoError(t, os.WriteFile(path, damaged, publicMode))
+		corrupt := slices.Concat(pem.EncodeToMemory(properties), pem.EncodeToMemory(certificate), rest)
+		testutil.RequireNoError(t, os.WriteFile(path, corrupt, publicMode))
 		runAndLoad(t, config)
-		if saved, err := os.ReadFile(path); bytes.Equal(saved, damaged) || err != nil && file != PreviousLandmarkFile {
+		if saved, err := os.ReadFile(path); bytes.Equal(saved, corrupt) || err != nil && file != PreviousLandmarkFile {
 			t.Errorf("%s is not repaired; error %v", file, err)
 		}
 	}

@@ -138,7 +138,7 @@ func TestRunWithWebroot(t *testing.T) {
 	config.Solver = acmeclient.WebrootSolver{Directory: root}
 	runAndLoad(t, config)
 	if files, err := os.ReadDir(filepath.Join(root, acmeclient.HTTP01PathPrefix)); err != nil || len(files) > 0 {
-		t.Errorf("challenge directory holds %v, error %v", files, err)
+		t.Errorf("challenge directory contains %v, error %v", files, err)
 	}
 }
 

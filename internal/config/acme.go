@@ -12,10 +12,10 @@ import (
 	"time"
 )
 
-// defaultEvidenceRetentionDays is the two years after expiry that the Baseline Requirements demand (Section 5.4.3).
+// defaultEvidenceRetentionDays is the two years after expiry that the Baseline Requirements require (Section 5.4.3).
 const defaultEvidenceRetentionDays = 2*366 + 7
 
-// ACME holds the settings of the frontends.
+// ACME contains the settings of the frontends.
 type ACME struct {
 	URL                     string `toml:"url" comment:"Public base URL that all frontends share. The ACME directory is URL/directory. Account URLs contain it, so a change makes subscribers register again."`
 	CAAIdentity             string `toml:"caa_identity" comment:"Issuer domain name that CAA records use to authorize this CA."`

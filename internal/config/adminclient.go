@@ -7,7 +7,7 @@ import (
 
 // NewAdminClient returns a client for the node, on this machine, whose node file is at path.
 func NewAdminClient(path string) (*admin.Client, error) {
-	settings, err := LoadNodeFile(path) // The node must learn of a reload with a damaged cluster file.
+	settings, err := LoadNodeFile(path) // The node must learn of a reload with a corrupt cluster file.
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ type FurtherCA struct {
 	Readers   []Machine        `toml:"readers,omitempty"`
 }
 
-// FurtherSequencer holds the fields of Sequencer that each CA has for itself.
+// FurtherSequencer contains the fields of Sequencer that each CA has for itself.
 type FurtherSequencer struct {
 	LogNumber  uint16    `toml:"log_number,omitempty"`
 	VoterCount int       `toml:"voters,omitempty"`
@@ -91,7 +91,7 @@ func (ca ListedCA) FormatName(name string) string {
 	return fmt.Sprintf("ca-%d-%s", ca.Index+1, name)
 }
 
-// formatKey returns the CA's key in the cluster file. firstTable holds that key for the first CA, or is empty.
+// formatKey returns the CA's key in the cluster file. firstTable contains that key for the first CA, or is empty.
 func (ca ListedCA) formatKey(firstTable, key string) string {
 	if ca.Index == 0 {
 		return firstTable + key

@@ -37,7 +37,7 @@ type Cluster struct {
 	Generations map[string]uint64 `toml:"generations,omitempty" comment:"Set by mtca init --update: how often each node was added, replaced or removed. Nodes refuse the certificate of an earlier generation."`
 }
 
-// CA holds the identity of the first CA, and the settings that all CAs share.
+// CA contains the identity of the first CA, and the settings that all CAs share.
 type CA struct {
 	ID                ID         `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
 	SignatureScheme   mtc.Scheme `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
@@ -109,7 +109,7 @@ type Mirror struct {
 // GetMonitoringURL returns the prefix under which the mirror serves logs by origin hash.
 func (m Mirror) GetMonitoringURL() string { return cmp.Or(m.MonitoringURL, m.URL) }
 
-// NewCluster returns a cluster that holds the default of every setting, and no nodes.
+// NewCluster returns a cluster that contains the default of every setting, and no nodes.
 func NewCluster() *Cluster {
 	return &Cluster{
 		Storage:    newStorage(),

@@ -45,7 +45,7 @@ const (
 	CosignerRemoved CosignerState = "REMOVED"
 )
 
-// CosignerList holds the entries of one realm.
+// CosignerList contains the entries of one realm.
 type CosignerList struct {
 	Timestamp        time.Time
 	Issuers, Mirrors []ListedCosigner

@@ -162,7 +162,7 @@ func describeDecodeError(text []byte, target document, err error) error {
 	return fmt.Errorf("%s: %s\n  %.200s", position, cause, line)
 }
 
-// findErrorOffset also finds the number or boolean that a text type refused, for which the library has no position.
+// findErrorOffset also finds the number or boolean that a text type rejected, for which the library has no position.
 func findErrorOffset(text []byte, parsed *outline, root reflect.Type, err error) (offset int, found bool) {
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := decodeError.Position()
@@ -250,7 +250,7 @@ func isMapKey(root reflect.Type, key []string) bool {
 	return getElementType(table).Kind() == reflect.Map
 }
 
-// textTypes describes the types that a file holds as text.
+// textTypes describes the types that a file contains as text.
 var textTypes = map[reflect.Type]string{
 	reflect.TypeFor[Duration]():     `a quoted number with a unit, such as "90s" or "1h"`,
 	reflect.TypeFor[ID]():           `a quoted trust anchor ID, such as "32473.1"`,

@@ -35,7 +35,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 // document is a pointer to the struct of a whole file.
 type document interface{ check(*checker) }
 
-// readDocument decodes the file at path over the values that target holds. It reports all unknown keys and invalid
+// readDocument decodes the file at path over the values that target contains. It reports all unknown keys and invalid
 // values together.
 func readDocument(path string, target document) error {
 	text, err := inputfile.Read(path)

@@ -42,7 +42,7 @@ func (g raftGroup) check(problems *checker) {
 	problems.require(g.voterCount == 3 || g.voterCount == len(g.replicas), g.key+".voters", g.voterCount, "3, or the number of replicas")
 }
 
-// checkRemovedReplicas refuses to remove replicas that still vote. One more failure would then stop their group.
+// checkRemovedReplicas rejects the removal of replicas that still vote. One more failure would then stop their group.
 func checkRemovedReplicas(problems *checker, c, previous *Cluster) {
 	for _, group := range c.listRaftGroups() {
 		voterCount := previous.CountVoters(group.name)

@@ -9,7 +9,7 @@ import (
 	"strconv"
 )
 
-// Identity is what an internal TLS certificate says about its holder.
+// Identity is what an internal TLS certificate says about its subject.
 type Identity struct {
 	Name string // the common name
 	Role Role   // the organizational unit
@@ -43,7 +43,7 @@ func ParseIdentity(certificate *x509.Certificate) (identity Identity, err error)
 	return identity, nil
 }
 
-// CheckIdentity returns an error if the holder of a verified certificate has been replaced or removed. knownGeneration
+// CheckIdentity returns an error if the subject of a verified certificate has been replaced or removed. knownGeneration
 // is the highest that the caller has seen for that name. One above c's shows that c is out of date, so c does not judge it.
 func (c *Cluster) CheckIdentity(identity Identity, knownGeneration uint64) error {
 	generation := c.Generations[identity.Name]
@@ -54,15 +54,15 @@ func (c *Cluster) CheckIdentity(identity Identity, knownGeneration uint64) error
 	for _, address := range identity.certificate.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
-	holder := fmt.Sprintf("%s of generation %d on %v", identity.Name, identity.Generation, hosts)
+	subject := fmt.Sprintf("%s of generation %d on %v", identity.Name, identity.Generation, hosts)
 	member, found := c.FindMember(identity.Name)
 	switch latest := max(generation, knownGeneration); {
 	case !found || member.Role != identity.Role:
-		return fmt.Errorf("%s is not a %s of the cluster file", holder, identity.Role)
+		return fmt.Errorf("%s is not a %s of the cluster file", subject, identity.Role)
 	case identity.Generation < latest:
-		return fmt.Errorf("%s was replaced by generation %d", holder, latest)
+		return fmt.Errorf("%s was replaced by generation %d", subject, latest)
 	case identity.certificate.VerifyHostname(member.GetHost()) != nil:
-		return fmt.Errorf("%s was replaced by the node at %s", holder, member.Address)
+		return fmt.Errorf("%s was replaced by the node at %s", subject, member.Address)
 	}
 	return nil
 }

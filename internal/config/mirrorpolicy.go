@@ -48,7 +48,7 @@ func (c *Cluster) FindMirror(id ID) (Mirror, bool) {
 }
 
 // CheckMirrorChanges reports the differences from previous after which an unexpired certificate would fail a policy
-// that relying parties hold: the published one, or one that is up to 30 days old.
+// that relying parties have: the published one, or one that is up to 30 days old.
 func (c *Cluster) CheckMirrorChanges(previous *Cluster, now time.Time) error {
 	var problems checker
 	for index, mirror := range c.Mirrors {
@@ -77,7 +77,7 @@ func checkTimeChange(problems *checker, key string, value, previousValue, now ti
 		return
 	}
 	if overlapEnd := previousValue.Add(sequencer.PolicyOverlap); !previousValue.After(now) && now.Before(overlapEnd) {
-		problems.require(false, key, value, fmt.Sprintf("%s until %s, because relying parties may hold the earlier policy",
+		problems.require(false, key, value, fmt.Sprintf("%s until %s, because relying parties may have the earlier policy",
 			previousValue.Format(time.RFC3339), overlapEnd.Format(time.RFC3339)))
 		return
 	}

@@ -48,7 +48,7 @@ func (n *Node) GetContact() string {
 	return ""
 }
 
-// Listen holds the addresses that a node listens on.
+// Listen contains the addresses that a node listens on.
 type Listen struct {
 	Public         string         `toml:"public,omitempty" comment:"Subscribers, clients and monitors connect here."`
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty" comment:"Load balancers whose connections to listen.public start with a PROXY protocol v2 header, which names the client."`
@@ -71,7 +71,7 @@ type Files struct {
 	AdminToken          string `toml:"admin_token" comment:"The secret that mtca admin presents. It is accepted from this machine only."`
 }
 
-// NewNode returns a node file that holds the defaults.
+// NewNode returns a node file that contains the defaults.
 func NewNode() *Node {
 	return &Node{Version: FormatVersion, DataDirectory: "data", GCHeadroomMiB: 64}
 }

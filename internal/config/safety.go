@@ -39,7 +39,7 @@ func checkSafety(problems *checker, c *Cluster) {
 	}
 }
 
-// checkFailureDomains checks that no host holds a quorum, and with it perhaps the only copies of a confirmed write.
+// checkFailureDomains checks that no host has a quorum, and with it perhaps the only copies of a confirmed write.
 // A private CA on loopback is a test, which has one machine by definition.
 func checkFailureDomains(problems *checker, c *Cluster) {
 	checkHosts := func(key string, hosts []string, quorum int) {

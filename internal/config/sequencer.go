@@ -6,7 +6,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Sequencer holds the settings and the replicas of the sequencer.
+// Sequencer contains the settings and the replicas of the sequencer.
 type Sequencer struct {
 	LogNumber        uint16     `toml:"log_number" comment:"Number of the log that receives new entries."`
 	LandmarkInterval Duration   `toml:"landmark_interval" comment:"Time between landmarks."`
@@ -15,7 +15,7 @@ type Sequencer struct {
 	Replicas         []Machine  `toml:"replicas" comment:"The sequencer is one Raft group, whose replicas hold the CA key."`
 }
 
-// InitialLog describes entries that the nodes of a development cluster hold before their first start.
+// InitialLog describes entries that the nodes of a development cluster store before their first start.
 type InitialLog struct {
 	Size         uint64   `toml:"size"`
 	Root         mtc.Hash `toml:"root"`

@@ -41,7 +41,7 @@ type S3 struct {
 	CacheMiB      uint64 `toml:"cache_mib" comment:"Memory for recent reads from the bucket."`
 }
 
-// newStorage returns the defaults. 8 GiB hold the unexpired entries of a CA that issues 13 million certificates a day.
+// newStorage returns the defaults. 8 GiB store the unexpired entries of a CA that issues 13 million certificates a day.
 func newStorage() Storage {
 	return Storage{S3: S3{Region: defaultBucketRegion, LocalMiB: 8 << 10, CacheMiB: 64}}
 }

@@ -31,7 +31,7 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	return problems.getError()
 }
 
-// checkReplicaAddresses refuses reordered shards or nodes. A node's name, and with it its data, follows from its position.
+// checkReplicaAddresses rejects reordered shards or nodes. A node's name, and with it its data, follows from its position.
 func checkReplicaAddresses(problems *checker, c, previous *Cluster) {
 	addresses, previousNames := c.mapAddresses(), map[string]string{}
 	for _, member := range previous.ListMembers() {
@@ -54,7 +54,7 @@ func checkKeyFileIsUnchanged(problems *checker, key, path, previousPath string) 
 }
 
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
-// operator's own mirrors, which is named by position and holds the key, keeps its ID.
+// operator's own mirrors, which is named by position and contains the key, keeps its ID.
 func checkMirrorIdentities(problems *checker, c, previous *Cluster) {
 	for index, mirror := range c.Mirrors {
 		key := fmt.Sprintf("mirrors[%d]", index+1)

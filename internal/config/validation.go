@@ -10,7 +10,7 @@ import (
 // defaultPauseAfterDays is three times the longest lifetime of a certificate, so no paused name has one that could be renewed.
 const defaultPauseAfterDays = 21
 
-// Validation holds the settings of domain validation and CAA checking.
+// Validation contains the settings of domain validation and CAA checking.
 type Validation struct {
 	Resolvers      []string       `toml:"resolvers" comment:"HOST:PORT of recursive DNS resolvers, which must validate DNSSEC."`
 	HTTP01Port     int            `toml:"http01_port" comment:"Port of http-01 validation. A public CA must use 80."`

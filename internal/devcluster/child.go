@@ -28,7 +28,7 @@ type Child struct {
 	Endpoints  *Endpoints
 	Supervisor *Process
 
-	// original holds the supervisor's children by node name. Unlike a PID, a handle never refers to a later process.
+	// original contains the supervisor's children by node name. Unlike a PID, a handle never refers to a later process.
 	original map[string]*os.Process
 
 	mutex     sync.Mutex

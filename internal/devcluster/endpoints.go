@@ -30,7 +30,7 @@ type Endpoints struct {
 	TrustConfig       string   `json:"trust_config"`
 	CAAIdentity       string   `json:"caa_identity"`
 	LogURL            string   `json:"log_url"`
-	// ReaderLogURLs holds the tlog-tiles prefix of each reader, of which LogURL is the first.
+	// ReaderLogURLs contains the tlog-tiles prefix of each reader, of which LogURL is the first.
 	ReaderLogURLs []string `json:"reader_log_urls"`
 	StatusPageURL string   `json:"status_page_url"`
 	HTTP01Port    int      `json:"http01_port"`
@@ -142,7 +142,7 @@ func DescribeCluster(cluster *config.Cluster, directory, program string) (*Endpo
 	return endpoints, nil
 }
 
-// CollectStatuses returns the status of each of nodes. One that does not answer is not ready.
+// CollectStatuses returns the status of each of nodes. One that does not respond is not ready.
 func CollectStatuses(ctx context.Context, nodes []Node) []nodeapi.Status {
 	statuses := make([]nodeapi.Status, len(nodes))
 	var requests sync.WaitGroup

@@ -166,7 +166,7 @@ func (s *supervisor) checkReady(ctx context.Context) error {
 	statuses := CollectStatuses(ctx, s.endpoints.Nodes)
 	for index, status := range statuses {
 		if node := s.endpoints.Nodes[index]; status.Ready && status.PID != node.PID {
-			return fmt.Errorf("process %d, which is not of this cluster, answers at %s", status.PID, node.StatusURL)
+			return fmt.Errorf("process %d, which is not of this cluster, responds at %s", status.PID, node.StatusURL)
 		}
 	}
 	return nodeapi.CheckArchives(statuses)

@@ -48,7 +48,7 @@ const (
 	maxShardCount       = 18
 )
 
-// Options holds the flags of `mtca dev`.
+// Options contains the flags of `mtca dev`.
 type Options struct {
 	Directory string
 	BasePort  int
@@ -184,7 +184,7 @@ func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount, r
 	}
 }
 
-// provisionCluster creates the files of the cluster or, if the directory holds one, adapts them to the options.
+// provisionCluster creates the files of the cluster or, if the directory contains one, adapts them to the options.
 func (o *Options) provisionCluster() (*config.Cluster, error) {
 	apply := func(cluster *config.Cluster, directory string) ([]string, error) {
 		changed, err := provision.Update(cluster, directory)
@@ -200,7 +200,7 @@ func (o *Options) provisionCluster() (*config.Cluster, error) {
 	case err != nil:
 		return nil, err
 	case !previous.Development:
-		return nil, fmt.Errorf("%s holds a cluster that mtca dev did not create", o.Directory)
+		return nil, fmt.Errorf("%s contains a cluster that mtca dev did not create", o.Directory)
 	}
 	cluster, err := o.buildCluster(previous)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// stagingDirectory exists during WriteSet, and after a crash until RecoverSet. It holds the directories "old" and "new",
+// stagingDirectory exists during WriteSet, and after a crash until RecoverSet. It contains the directories "old" and "new",
 // and the symbolic link "current" to one of them.
 const stagingDirectory = TemporaryPrefix + "update"
 

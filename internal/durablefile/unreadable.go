@@ -15,7 +15,7 @@ const (
 	// unreadableSuffix marks the last file that ReplaceUnreadable has replaced. While it exists, no other
 	// file gets its bad blocks.
 	unreadableSuffix = ".unreadable"
-	// errLinuxNeedsCleaning is EUCLEAN, with which Linux reports damaged metadata.
+	// errLinuxNeedsCleaning is EUCLEAN, with which Linux reports corrupt metadata.
 	errLinuxNeedsCleaning = syscall.Errno(117)
 )
 
@@ -47,7 +47,7 @@ func ReplaceUnreadable(fileSystem vfs.FS, path string) error {
 	return ReplaceByCopy(fileSystem, path)
 }
 
-// ReplaceByCopy is ReplaceUnreadable without its test, which passes while the page cache holds a bad block.
+// ReplaceByCopy is ReplaceUnreadable without its test, which passes while the page cache contains a bad block.
 func ReplaceByCopy(fileSystem vfs.FS, path string) error {
 	file, err := fileSystem.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -18,7 +18,7 @@ const (
 	retryInterval  = 20 * time.Millisecond
 )
 
-// ErrLocked reports that LockDirectory found the lock held.
+// ErrLocked reports that LockDirectory found that another process has the lock.
 var ErrLocked = errors.New("locked by another running process")
 
 func retryWhileBusy(busy syscall.Errno, acquire func() error) error {

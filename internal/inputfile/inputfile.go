@@ -77,7 +77,7 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	// pem.Decode skips a damaged block, so give it one block at a time. This also
+	// pem.Decode skips a corrupt block, so give it one block at a time. This also
 	// accepts files that were concatenated without a final newline.
 	var blocks []*pem.Block
 	for _, rest, found := bytes.Cut(text, []byte(beginMarker)); found; {
@@ -118,7 +118,7 @@ func decodeBlock(text []byte) (*pem.Block, error) {
 }
 
 // NormalizePEM returns the result of DecodeBlocks as strict PEM, for the functions of crypto/tls and crypto/x509,
-// which skip a damaged block.
+// which skip a corrupt block.
 func NormalizePEM(data []byte, derType string) (text []byte, err error) {
 	blocks, err := DecodeBlocks(data, derType)
 	for _, block := range blocks {

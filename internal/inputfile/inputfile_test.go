@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestBlockWithADamagedFirstLineIsNotSkipped(t *testing.T) {
+func TestBlockWithACorruptFirstLineIsNotSkipped(t *testing.T) {
 	const block = "-----BEGIN X-----\nAQ==\n-----END X-----\n"
 	if blocks, err := DecodeBlocks([]byte(block+"text\n"+block), "X"); len(blocks) != 2 {
 		t.Errorf("%d blocks and the error %v, expected 2 blocks", len(blocks), err)

@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// oidNames holds the key algorithms and extensions that Merkle Tree Certificates commonly use.
+// oidNames contains the key algorithms and extensions that Merkle Tree Certificates commonly use.
 var oidNames = map[string]string{
 	"1.2.840.10045.2.1":       "EC",
 	"1.2.840.10045.3.1.7":     "P-256",

@@ -14,7 +14,7 @@ type reservedRange struct {
 // globalUnicast is the only IPv6 block from which IANA assigns public addresses.
 var globalUnicast = netip.MustParsePrefix("2000::/3")
 
-// reservedRanges holds the IANA special-purpose registries (RFC 6890) and IPv4 multicast. IPv6
+// reservedRanges contains the IANA special-purpose registries (RFC 6890) and IPv4 multicast. IPv6
 // entries outside globalUnicast only give the error a more exact cause.
 var reservedRanges = []reservedRange{
 	{netip.MustParsePrefix("0.0.0.0/8"), "this network"},

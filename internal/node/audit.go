@@ -62,7 +62,7 @@ type configurationRecord struct {
 	InternalCertificate string            `json:"internal_certificate_serial,omitempty"`
 	ChangedKeys         []string          `json:"changed_keys,omitempty"`
 	Digests             map[string]string `json:"digests,omitempty"`
-	// ClusterFile holds all profiles, policies and members. It has no secret.
+	// ClusterFile contains all profiles, policies and members. It has no secret.
 	ClusterFile string `json:"cluster_file,omitempty"`
 }
 

@@ -191,7 +191,7 @@ func (n *node) serveInternal() (stop func()) {
 func (n *node) reportStall(stalled bool) {
 	n.stalled.Store(stalled)
 	if stalled {
-		n.logger.Warn("refusing calls", "error", eventloop.ErrStalled)
+		n.logger.Warn("rejecting calls", "error", eventloop.ErrStalled)
 		n.network.Server.SetSuspension(eventloop.ErrStalled)
 	} else {
 		n.logger.Info("the event loop has resumed")

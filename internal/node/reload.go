@@ -20,7 +20,7 @@ func (n *node) publishRole(started *roles.Role) {
 }
 
 // reload reads the configuration and the keys again. After an error the previous ones stay in effect, but a frontend
-// stops issuing if the files hold another policy than it has loaded.
+// stops issuing if the files contain another policy than it has loaded.
 func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
@@ -63,7 +63,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 	return &nodeapi.ReloadReply{RestartKeys: reload.RestartKeys}, nil
 }
 
-// checkVotersAreListed refuses a cluster file without a replica that still votes in this node's group.
+// checkVotersAreListed rejects a cluster file without a replica that still votes in this node's group.
 func (n *node) checkVotersAreListed(cluster *config.Cluster) error {
 	replica := n.role.Load().Replica
 	if replica == nil {

@@ -40,7 +40,7 @@ func TestReloadAppliesNoKeyThatAwaitsARestart(t *testing.T) {
 		}
 		for _, key := range []string{"acme.caa_identity", "validation.http01_port", "policy.allowed_suffixes"} {
 			if !slices.Contains(keys, key) {
-				t.Errorf("the restart keys %v lack %s", keys, key)
+				t.Errorf("the restart keys %v are missing %s", keys, key)
 			}
 		}
 	}

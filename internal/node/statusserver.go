@@ -54,7 +54,7 @@ func (n *node) writeJSON(writer http.ResponseWriter, value any) {
 	}
 }
 
-// restrictHosts refuses a request for a DNS name other than localhost and those in addresses. The owner of any other name could
+// restrictHosts rejects a request for a DNS name other than localhost and those in addresses. The owner of any other name could
 // point it at this node, and so let a web page read the status through an operator's browser (DNS rebinding).
 func restrictHosts(handler http.Handler, addresses ...string) http.Handler {
 	getHost := func(address string) string {

@@ -20,10 +20,10 @@ import (
 
 var errBlocked = errors.New("the CA's policy forbids this identifier")
 
-// nameBlocklist holds blocked domains and address ranges.
+// nameBlocklist contains blocked domains and address ranges.
 type nameBlocklist struct {
 	domains map[string]bool
-	// parents holds the parent of each domain, whose wildcard would match that domain.
+	// parents contains the parent of each domain, whose wildcard would match that domain.
 	parents  map[string]bool
 	prefixes []netip.Prefix
 }
@@ -80,7 +80,7 @@ func (b *nameBlocklist) containsAddress(address netip.Addr) bool {
 	return slices.ContainsFunc(b.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }
 
-// keyBlocklist holds the SHA-256 hashes of blocked SubjectPublicKeyInfo structures.
+// keyBlocklist contains the SHA-256 hashes of blocked SubjectPublicKeyInfo structures.
 type keyBlocklist map[[sha256.Size]byte]bool
 
 // ParseKeyHash parses the SHA-256 hash of a SubjectPublicKeyInfo, in hexadecimal or base64.

@@ -23,7 +23,7 @@ const (
 	MaxIdentifierCount = 100
 )
 
-// Config holds the issuance policy.
+// Config contains the issuance policy.
 type Config struct {
 	AllowedSuffixes  []string           `toml:"allowed_suffixes" comment:"If not empty, issue only for these domains and the names below them, such as \"example.com\" or \"test\". If empty, issue for every name below a public suffix."`
 	BlockedNamesFile string             `toml:"blocked_names_file" comment:"File of domain names (with their subdomains) and IP ranges to refuse, one on each line. A relative path starts at the directory of this file."`
@@ -36,8 +36,8 @@ type Config struct {
 	// AllowedRanges lists the reserved ranges whose addresses may be certified: those that
 	// validation may connect to.
 	AllowedRanges []netip.Prefix `toml:"-"`
-	// CACertificateURL serves the CA certificate in DER. If it is empty, certificates lack the
-	// authority information access extension, which the Baseline Requirements demand.
+	// CACertificateURL serves the CA certificate in DER. If it is empty, certificates omit the
+	// authority information access extension, which the Baseline Requirements require.
 	CACertificateURL string `toml:"-"`
 	// CRLURL returns the CRL distribution point of a certificate. If it is nil, certificates have none.
 	CRLURL func(notAfter time.Time) string `toml:"-"`

@@ -134,7 +134,7 @@ func skipOID(input *cryptobyte.String, expected string) bool {
 }
 
 // unwrapElements returns the contents of nested elements with tags, the outermost first. It returns
-// nil unless each level holds exactly one element.
+// nil unless each level contains exactly one element.
 func unwrapElements(input cryptobyte.String, tags ...asn1.Tag) cryptobyte.String {
 	for _, tag := range tags {
 		var contents cryptobyte.String

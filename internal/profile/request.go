@@ -32,12 +32,12 @@ const (
 	tagRegisteredID  = asn1.Tag(0x88)
 )
 
-// certificateRequest holds the parts of a PKCS #10 request (RFC 2986) that the CA uses. It is parsed
+// certificateRequest contains the parts of a PKCS #10 request (RFC 2986) that the CA uses. It is parsed
 // here because crypto/x509 parses requests by reflection, which costs as much as a signature check.
 type certificateRequest struct {
 	signedPart, publicKeyInfo, signature []byte
 	signatureAlgorithm                   x509.SignatureAlgorithm
-	// identifiers holds the common names and subject alternative names, not normalized.
+	// identifiers contains the common names and subject alternative names, not normalized.
 	identifiers []acme.Identifier
 }
 

@@ -29,7 +29,7 @@ func getReserveKeyPath(ca config.ListedCA) string {
 	return filepath.Join(filepath.Dir(RecordFile), ca.FormatName("reserve"), signingKeyFile)
 }
 
-// addCAs creates the key and the certificate of each CA that previous lacks, gives each new sequencer replica the key of its CA,
+// addCAs creates the key and the certificate of each CA that is missing from previous, gives each new sequencer replica the key of its CA,
 // and sets the CAs of p.trust. previous is nil for a new cluster.
 func (p *provisioner) addCAs(previous *config.Cluster) error {
 	var trusted []verify.FurtherCA
@@ -95,7 +95,7 @@ func (p *provisioner) updateCA(ca, before config.ListedCA) error {
 		return err
 	}
 	if policy = policy.FindCA(ca.ID.TrustAnchorID); policy == nil {
-		return fmt.Errorf("%s lacks CA %v", p.getPath(TrustFile), ca.ID)
+		return fmt.Errorf("%s does not contain CA %v", p.getPath(TrustFile), ca.ID)
 	}
 	p.caCertificates[ca.Index] = policy.CACertificate()
 	expectedKey, err := config.NewPublicKey(policy.CA().PublicKey)

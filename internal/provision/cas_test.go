@@ -38,12 +38,12 @@ func loadWithSecondCA(t *testing.T, state config.CAState) *config.Cluster {
 func TestEachCAKeyReachesOnlyItsOwnActiveReplicas(t *testing.T) {
 	directory := createCluster(t, loadWithSecondCA(t, config.CAReserve))
 	key := testutil.ReadTree(t, directory)["provisioning/ca-2-reserve/signing.key"]
-	requireState := func(expectedTrust string, expectedHolders ...string) {
+	requireState := func(expectedTrust string, expectedKeyOwners ...string) {
 		t.Helper()
-		var holders, trusted []string
+		var keyOwners, trusted []string
 		for path, content := range testutil.ReadTree(t, directory) {
 			if content == key {
-				holders = append(holders, filepath.Dir(path))
+				keyOwners = append(keyOwners, filepath.Dir(path))
 			}
 		}
 		for _, name := range []string{".", "frontend-1"} {
@@ -55,8 +55,8 @@ func TestEachCAKeyReachesOnlyItsOwnActiveReplicas(t *testing.T) {
 				t.Errorf("the trust file in %s has %q, expected %q", name, actual, expectedTrust)
 			}
 		}
-		if slices.Sort(holders); !slices.Equal(holders, expectedHolders) {
-			t.Errorf("the second key is in %q, expected %q", holders, expectedHolders)
+		if slices.Sort(keyOwners); !slices.Equal(keyOwners, expectedKeyOwners) {
+			t.Errorf("the second key is in %q, expected %q", keyOwners, expectedKeyOwners)
 		}
 	}
 	requireState("32473.1 false, 32473.3 true", "provisioning/ca-2-reserve")
@@ -69,13 +69,13 @@ func TestEachCAKeyReachesOnlyItsOwnActiveReplicas(t *testing.T) {
 	mirror.Storage.SafeToPruneBefore = map[string]uint64{"32473.1": 7, "32473.9": 9}
 	testutil.RequireNoError(t, os.WriteFile(mirrorFile, testutil.Must(mirror.Marshal()), 0o644))
 	testutil.Must(Update(loadWithSecondCA(t, config.CAActive), directory))
-	holders := []string{"ca-2-sequencer-1", "ca-2-sequencer-2", "ca-2-sequencer-3", "provisioning/ca-2-reserve"}
-	requireState("32473.1 false, 32473.3 false", holders...)
+	keyOwners := []string{"ca-2-sequencer-1", "ca-2-sequencer-2", "ca-2-sequencer-3", "provisioning/ca-2-reserve"}
+	requireState("32473.1 false, 32473.3 false", keyOwners...)
 
 	cluster := loadWithSecondCA(t, config.CAActive)
 	cluster.CA.State = config.CARetired
 	testutil.Must(Update(cluster, directory))
-	requireState("32473.3 false", holders...)
+	requireState("32473.3 false", keyOwners...)
 	var entries []string
 	mirror = testutil.Must(config.LoadNodeFile(mirrorFile))
 	for _, ca := range mirror.Mirror.CAs {

@@ -30,7 +30,7 @@ func getPublicURL(cluster *config.Cluster, member config.Member) *url.URL {
 	return parsed
 }
 
-// frontendGCHeadroomMiB halves the collections of a frontend, each of which scans the stacks of all held requests.
+// frontendGCHeadroomMiB halves the collections of a frontend, each of which scans the stacks of all delayed requests.
 const frontendGCHeadroomMiB = 256
 
 // describeNode returns the node file of member.

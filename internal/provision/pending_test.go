@@ -34,7 +34,7 @@ func TestRepeatedUpdateListsTheFilesOfAnInterruptedOne(t *testing.T) {
 		for _, member := range loadExample(t).ListMembers() {
 			path := filepath.Join(member.Name, clusterFile)
 			if _, err := os.Stat(filepath.Join(directory, path)); err == nil && !slices.Contains(changed, path) {
-				t.Fatalf("the changed paths %q lack %s", changed, path)
+				t.Fatalf("the changed paths %q are missing %s", changed, path)
 			}
 		}
 	}

@@ -49,7 +49,7 @@ const (
 	walArchiveKeyFile       = "wal-archive.key"
 )
 
-// provisioner holds what the directories of all nodes are made from.
+// provisioner contains what the directories of all nodes are made from.
 type provisioner struct {
 	output
 	cluster        *config.Cluster
@@ -112,13 +112,13 @@ func (p *provisioner) createMirrorKey(member config.Member) error {
 	return err
 }
 
-func (p *provisioner) createSigningKey(id config.ID, keyFile string, holders ...config.Member) (crypto.PublicKey, error) {
+func (p *provisioner) createSigningKey(id config.ID, keyFile string, members ...config.Member) (crypto.PublicKey, error) {
 	content, publicKey, err := prepareSigningKey(p.cluster.CA.SignatureScheme, id.TrustAnchorID, keyFile)
 	if err != nil {
 		return nil, err
 	}
-	for _, holder := range holders {
-		p.addSecret(filepath.Join(holder.Name, signingKeyFile), content)
+	for _, member := range members {
+		p.addSecret(filepath.Join(member.Name, signingKeyFile), content)
 	}
 	return publicKey, nil
 }

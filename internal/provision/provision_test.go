@@ -41,7 +41,7 @@ func createCluster(t *testing.T, cluster *config.Cluster) (directory string) {
 func TestSecretsArePrivateAndOnlySequencersStoreTheCAKey(t *testing.T) {
 	directory := createCluster(t, loadExample(t))
 	files := testutil.ReadTree(t, directory)
-	var holders []string
+	var keyOwners []string
 	for path, content := range files {
 		info, err := os.Stat(filepath.Join(directory, path))
 		if err != nil {
@@ -51,11 +51,11 @@ func TestSecretsArePrivateAndOnlySequencersStoreTheCAKey(t *testing.T) {
 			t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
 		}
 		if strings.Contains(content, files["sequencer-1/signing.key"]) {
-			holders = append(holders, filepath.Dir(path))
+			keyOwners = append(keyOwners, filepath.Dir(path))
 		}
 	}
-	if slices.Sort(holders); !slices.Equal(holders, []string{"sequencer-1", "sequencer-2", "sequencer-3", "sequencer-4", "sequencer-5"}) {
-		t.Errorf("the CA key is in %q, expected it on the sequencers only", holders)
+	if slices.Sort(keyOwners); !slices.Equal(keyOwners, []string{"sequencer-1", "sequencer-2", "sequencer-3", "sequencer-4", "sequencer-5"}) {
+		t.Errorf("the CA key is in %q, expected it on the sequencers only", keyOwners)
 	}
 }
 
@@ -134,7 +134,7 @@ func TestRejectedChangeWritesNothing(t *testing.T) {
 			t.Errorf("the error is %v, expected it to contain %q", err, expected)
 		}
 		if !maps.Equal(testutil.ReadTree(t, directory), before) {
-			t.Fatalf("the change that was refused with %q modified the directory", expected)
+			t.Fatalf("the change that was rejected with %q modified the directory", expected)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func ReadToken(path string) (string, error) {
 	content, err := Read(path)
 	token := strings.TrimSpace(string(content))
 	if err == nil && len(token) < minimumLength {
-		err = fmt.Errorf("%s holds %d characters, expected a token of at least %d", path, len(token), minimumLength)
+		err = fmt.Errorf("%s contains %d characters, expected a token of at least %d", path, len(token), minimumLength)
 	}
 	return token, err
 }
@@ -70,7 +70,7 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 	}
 	blocks = slices.DeleteFunc(blocks, func(block *pem.Block) bool { return !strings.HasSuffix(block.Type, pemType) })
 	if len(blocks) != 1 {
-		return nil, fmt.Errorf("%s holds %d PEM blocks of type %s, expected one", path, len(blocks), pemType)
+		return nil, fmt.Errorf("%s contains %d PEM blocks of type %s, expected one", path, len(blocks), pemType)
 	}
 	key, err := ParsePrivateKey(blocks[0].Bytes)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// The child process answers net/rpc calls on the socket with this descriptor, because a module may write to standard output.
+// The child process serves net/rpc calls on the socket with this descriptor, because a module may write to standard output.
 const (
 	socketDescriptor = 3
 	serviceName      = "Token"
@@ -26,7 +26,7 @@ type Service interface {
 	Sign(message []byte, signature *[]byte) error
 }
 
-// Serve answers the calls of the parent process. It returns when the parent closes the socket or exits, even while a call hangs.
+// Serve serves the calls of the parent process. It returns when the parent closes the socket or exits, even while a call hangs.
 func Serve(service Service) error {
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, service); err != nil {
@@ -82,7 +82,7 @@ func startProcess(ctx context.Context, reference Reference, logger *slog.Logger)
 	return p, nil
 }
 
-// call stops the process if it does not answer within timeout. The token's own errors have the type rpc.ServerError.
+// call stops the process if it does not respond within timeout. The token's own errors have the type rpc.ServerError.
 func call[Reply any](p *process, method string, request any, timeout time.Duration) (reply Reply, err error) {
 	timer := time.AfterFunc(timeout, func() { p.stop(fmt.Errorf("no answer within %v", timeout.Round(time.Second))) })
 	defer timer.Stop()

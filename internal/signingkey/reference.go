@@ -26,7 +26,7 @@ const (
 	referenceTable = "[pkcs11]"
 )
 
-// Reference names a key in a token. It holds no secret.
+// Reference names a key in a token. It contains no secret.
 type Reference struct {
 	Version     int      `toml:"version" comment:"Format version of this file."`
 	Program     string   `toml:"program" comment:"The program that loads the module: a path, or a name in PATH."`

@@ -41,7 +41,7 @@ func (fakeToken) Open(reference Reference, _ *struct{}) error {
 
 func (fakeToken) Sign(message []byte, signature *[]byte) error {
 	switch *signature = ed25519.Sign(testKey, message); string(message) {
-	case "refused":
+	case "rejected":
 		return errors.New("CKR_DATA_LEN_RANGE")
 	case "wrong":
 		(*signature)[0] ^= 1
@@ -71,8 +71,8 @@ func TestOnlyAWrongSignatureStopsTheKey(t *testing.T) {
 	t.Parallel()
 	key := startKey(t, "right")
 	testutil.WaitUntil(t, time.Minute, key.Err)
-	if _, err := key.Sign(nil, []byte("refused"), crypto.Hash(0)); err == nil || key.Err() != nil {
-		t.Errorf("a refused message gives the error %v, and the key %v; expected only the first", err, key.Err())
+	if _, err := key.Sign(nil, []byte("rejected"), crypto.Hash(0)); err == nil || key.Err() != nil {
+		t.Errorf("a rejected message gives the error %v, and the key %v; expected only the first", err, key.Err())
 	}
 	if signature, err := key.Sign(nil, []byte("wrong"), crypto.Hash(0)); signature != nil || !errors.Is(err, errWrongSignature) || key.Err() == nil {
 		t.Errorf("a wrong signature gives %x and the error %v, and the key %v; expected two errors", signature, err, key.Err())

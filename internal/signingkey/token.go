@@ -85,7 +85,7 @@ func (k *TokenKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byt
 		return nil, err
 	}
 	signature, err := k.requestSignature(p, message)
-	// A token may refuse one message, such as a large CRL, and still sign checkpoints.
+	// A token may reject one message, such as a large CRL, and still sign checkpoints.
 	if _, isRejection := errors.AsType[rpc.ServerError](err); err != nil && (!isRejection || k.probe(p) != nil) {
 		p.stop(err)
 	}

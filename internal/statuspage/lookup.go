@@ -16,7 +16,7 @@ import (
 
 // lookupResult is the document at /api/lookup.
 type lookupResult struct {
-	verdict
+	resultSummary
 	CAID   mtc.TrustAnchorID `json:"ca_id"`
 	Time   int64             `json:"time"`
 	Serial string            `json:"serial"` // hexadecimal, because JavaScript numbers have only 53 bits
@@ -26,16 +26,16 @@ type lookupResult struct {
 	Proofs []proofDiagram    `json:"proofs"`
 }
 
-// verdict is the outcome of a look-up: "valid", "expired", "revoked", "invalid", "null entry", "pruned", "not found"
+// resultSummary is the result of a look-up: "valid", "expired", "revoked", "invalid", "null entry", "pruned", "not found"
 // or, if the readers' data does not decide, "unknown".
-type verdict struct {
+type resultSummary struct {
 	State  string `json:"state"`
 	Detail string `json:"detail"`
 }
 
 const staleReaderDetail = "no reader could confirm with the sequencer that its data is current"
 
-// lookUp returns an error only if the readers do not answer, or if their answer does not verify.
+// lookUp returns an error only if the readers do not respond, or if their response does not verify.
 func (ca *CA) lookUp(q *query, now time.Time) (*lookupResult, error) {
 	result := &lookupResult{CAID: ca.Policy.CA().ID, Time: now.Unix(), Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
 	report, err := ca.fetchReport(q.serial)
@@ -45,21 +45,21 @@ func (ca *CA) lookUp(q *query, now time.Time) (*lookupResult, error) {
 	case q.certificate != nil:
 		err = ca.describeCertificate(result, q, report, now)
 	case report.isPruned:
-		result.verdict = verdict{"pruned", "the readers no longer store the entry at this index"}
+		result.resultSummary = resultSummary{"pruned", "the readers no longer store the entry at this index"}
 	case len(report.Entry) > 0:
 		err = ca.describeEntry(result, report, now)
 	case report.IsCurrent:
-		result.verdict = verdict{"not found", "the log has no certified entry at this index"}
+		result.resultSummary = resultSummary{"not found", "the log has no certified entry at this index"}
 	default:
-		result.verdict = verdict{"unknown", "the readers have no entry at this index, but " + staleReaderDetail}
+		result.resultSummary = resultSummary{"unknown", "the readers have no entry at this index, but " + staleReaderDetail}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the reader's answer for %s does not verify: %w", q.serial.Describe(), err)
+		return nil, fmt.Errorf("the reader's response for %s does not verify: %w", q.serial.Describe(), err)
 	}
 	return result, nil
 }
 
-// entryReport is the answer of a reader. It is otherwise empty if isPruned is set.
+// entryReport is the response of a reader. It is otherwise empty if isPruned is set.
 type entryReport struct {
 	readerapi.EntryReport
 	isPruned bool
@@ -80,18 +80,18 @@ func (r *entryReport) getRank() int {
 
 // fetchReport asks all readers, and returns the first current report, or else the best one.
 func (ca *CA) fetchReport(serial mtc.Serial) (best *entryReport, err error) {
-	type answer struct {
+	type response struct {
 		report *readerapi.EntryReport
 		err    error
 	}
 	readers := ca.Readers
-	answers := make(chan answer, len(readers))
+	responses := make(chan response, len(readers))
 	for _, reader := range readers {
 		readerapi.LookUp.Go(reader, &readerapi.SerialRequest{Serial: serial}, lookupTimeout,
-			func(report *readerapi.EntryReport, err error) { answers <- answer{report, err} })
+			func(report *readerapi.EntryReport, err error) { responses <- response{report, err} })
 	}
 	for range readers {
-		received := <-answers
+		received := <-responses
 		report := &entryReport{isPruned: errors.Is(received.err, rpc.ErrRejected)}
 		if received.err == nil {
 			report.EntryReport = *received.report
@@ -140,7 +140,7 @@ func (ca *CA) describeEntry(result *lookupResult, report *entryReport, now time.
 	if landmark := report.Landmark; landmark.Ready && err == nil {
 		err = addProof(mtc.Proof{Subtree: landmark.Subtree, InclusionProof: landmark.Proof}, landmark.SubtreeHash, landmark.Landmark)
 	}
-	result.verdict = classifyEntry(report, now)
+	result.resultSummary = classifyEntry(report, now)
 	return err
 }
 
@@ -163,29 +163,29 @@ func (ca *CA) describeCertificate(result *lookupResult, q *query, report *entryR
 	isMissingLandmark := errors.Is(verifyErr, verify.ErrUnknownLandmark) && !landmark.Ready
 	switch {
 	case isMissingLandmark && report.isPruned:
-		result.verdict = verdict{"unknown", "the certificate was not verified: it needs a landmark, and the readers no longer store its index"}
+		result.resultSummary = resultSummary{"unknown", "the certificate was not verified: it needs a landmark, and the readers no longer store its index"}
 	case isMissingLandmark && !report.IsCurrent:
-		result.verdict = verdict{"unknown", "the certificate was not verified: the readers lack its landmark, and " + staleReaderDetail}
+		result.resultSummary = resultSummary{"unknown", "the certificate was not verified: the readers do not have its landmark, and " + staleReaderDetail}
 	case verifyErr != nil && !errors.Is(verifyErr, verify.ErrValidity): // Verify checks the proof before the time.
-		result.verdict = verdict{"invalid", verifyErr.Error()}
+		result.resultSummary = resultSummary{"invalid", verifyErr.Error()}
 	case report.isPruned && verifyErr != nil:
-		result.verdict = verdict{"pruned", "the cosignatures verify, but the readers no longer store the entry, and the certificate is " + verifyErr.Error()}
+		result.resultSummary = resultSummary{"pruned", "the cosignatures verify, but the readers no longer store the entry, and the certificate is " + verifyErr.Error()}
 	case report.isPruned:
-		result.verdict = verdict{"unknown", "the certificate verifies, but it may be revoked: the readers no longer store its index"}
+		result.resultSummary = resultSummary{"unknown", "the certificate verifies, but it may be revoked: the readers no longer store its index"}
 	case len(report.Entry) == 0 && !report.IsCurrent:
-		result.verdict = verdict{"unknown", "the certificate verifies, but the readers lack its entry, and " + staleReaderDetail}
+		result.resultSummary = resultSummary{"unknown", "the certificate verifies, but the readers do not have its entry, and " + staleReaderDetail}
 	case len(report.Entry) == 0:
-		result.verdict = verdict{"not found", "the certificate verifies, but the log has no certified entry at its index"}
+		result.resultSummary = resultSummary{"not found", "the certificate verifies, but the log has no certified entry at its index"}
 	case !bytes.Equal(report.Entry, q.certificate.Entry):
-		result.verdict = verdict{"invalid", "the certificate verifies, but the log has another entry at its index"}
+		result.resultSummary = resultSummary{"invalid", "the certificate verifies, but the log has another entry at its index"}
 	default:
 		err = ca.describeEntry(result, report, now)
 		if result.State == "valid" && verifyErr != nil { // The CA certificate is outside its validity period.
-			result.verdict = verdict{"invalid", verifyErr.Error()}
+			result.resultSummary = resultSummary{"invalid", verifyErr.Error()}
 		}
 		return err
 	}
-	// A certificate too malformed to be described or drawn already has the verdict of Verify.
+	// A certificate too malformed to be described or rendered already has the result of Verify.
 	result.Entry, _ = inspect.DescribeEntry(q.certificate.Entry)
 	if diagram, err := newProofDiagram(q.serial.Index(), q.certificate.Entry, &q.certificate.Proof); err == nil {
 		diagram.verifyCosignatures(ca.Policy, result.Log, &q.certificate.Proof)
@@ -197,24 +197,24 @@ func (ca *CA) describeCertificate(result *lookupResult, q *query, report *entryR
 	return nil
 }
 
-// classifyEntry returns the verdict for an entry that is in the log.
-func classifyEntry(report *entryReport, now time.Time) verdict {
+// classifyEntry returns the summary for an entry that is in the log.
+func classifyEntry(report *entryReport, now time.Time) resultSummary {
 	entry, err := mtc.ParseEntry(report.Entry)
 	switch {
 	case errors.Is(err, mtc.ErrNullEntry):
-		return verdict{"null entry", "this index holds no certificate"}
+		return resultSummary{"null entry", "this index holds no certificate"}
 	case err != nil:
-		return verdict{"invalid", err.Error()}
+		return resultSummary{"invalid", err.Error()}
 	case report.Status.Revoked:
 		revokedAt := time.Unix(report.Status.RevokedAt, 0).UTC().Format(time.RFC3339)
-		return verdict{"revoked", fmt.Sprintf("in the log, and revoked at %s with the reason %s", revokedAt, sequencerapi.FormatRevocationReason(report.Status.Reason))}
+		return resultSummary{"revoked", fmt.Sprintf("in the log, and revoked at %s with the reason %s", revokedAt, sequencerapi.FormatRevocationReason(report.Status.Reason))}
 	case now.Unix() > entry.NotAfter.Unix(): // The period includes all of its last second.
-		return verdict{"expired", "in the log, and past its validity period"}
+		return resultSummary{"expired", "in the log, and past its validity period"}
 	case now.Before(entry.NotBefore):
-		return verdict{"invalid", "in the log, but its validity period has not begun"}
+		return resultSummary{"invalid", "in the log, but its validity period has not begun"}
 	case !report.IsCurrent:
-		return verdict{"unknown", "in the log and within its validity period, but it may be revoked: " + staleReaderDetail}
+		return resultSummary{"unknown", "in the log and within its validity period, but it may be revoked: " + staleReaderDetail}
 	default:
-		return verdict{"valid", "in the log, within its validity period, and not revoked"}
+		return resultSummary{"valid", "in the log, within its validity period, and not revoked"}
 	}
 }

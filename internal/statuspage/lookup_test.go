@@ -19,7 +19,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// newReader returns a reader that answers each look-up with report or, if it is nil, as for a pruned entry.
+// newReader returns a reader that responds to each look-up with report or, if it is nil, as for a pruned entry.
 func newReader(report *readerapi.EntryReport) rpc.Caller {
 	mux := rpc.NewMux()
 	readerapi.LookUp.Handle(mux, func(_ *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
@@ -79,7 +79,7 @@ func TestLookupStatesOnlyWhatItVerified(t *testing.T) {
 		{"pruned by one reader", standalone, reports{nil, &current}, "valid", 0},
 		{"JSON string", fmt.Sprintf(`"certificate": %q,`, standalone), reports{&current}, "valid", 0},
 		{"quoted in an e-mail", "> " + strings.ReplaceAll(standalone, "\n", "\n> "), reports{&current}, "valid", 0},
-		{"two certificates", standalone + altered, reports{&current}, "the input holds 2 certificates; look up one at a time\n", 0},
+		{"two certificates", standalone + altered, reports{&current}, "the input contains 2 certificates; look up one at a time\n", 0},
 	} {
 		var readers []rpc.Caller
 		for _, report := range test.reports {

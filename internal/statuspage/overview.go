@@ -23,7 +23,7 @@ type overview struct {
 	// Health is nodeapi.Health.Summarize. Problems has the worst first.
 	Health   string    `json:"health"`
 	Problems []problem `json:"problems"`
-	// Nodes includes the sequencer's leader, whose details hold the tree size and the state of each mirror.
+	// Nodes includes the sequencer's leader, whose details contain the tree size and the state of each mirror.
 	Nodes    []nodeapi.Status `json:"nodes"`
 	Issuance []sample         `json:"issuance"`
 	// Landmarks is empty if LandmarkError is not.
@@ -80,7 +80,7 @@ func (s *server) collectOverview(ca *CA) *overview {
 	return result
 }
 
-// callAll returns the replies of those nodes that answer in time. The list of nodes shows why the others do not.
+// callAll returns the replies of those nodes that respond in time. The list of nodes shows why the others do not.
 func callAll[Reply any](method *rpc.Method[rpc.Empty, Reply], nodes []rpc.Caller) (replies []*Reply, lastErr error) {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup

@@ -7,7 +7,7 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// proofDiagram is an inclusion proof as the page draws it.
+// proofDiagram is an inclusion proof as the page renders it.
 type proofDiagram struct {
 	// Path leads from the root of the subtree to the leaf.
 	Path []pathNode `json:"path"`
@@ -23,7 +23,7 @@ type treeNode struct {
 	Hash mtc.Hash `json:"hash"`
 }
 
-// pathNode is a node whose hash a verifier computes. Its sibling, which the root lacks, is an element of the proof.
+// pathNode is a node whose hash a verifier computes. Its sibling, which the root does not have, is an element of the proof.
 type pathNode struct {
 	treeNode
 	Sibling *treeNode `json:"sibling,omitzero"`

@@ -32,7 +32,7 @@ func parseQuery(text []byte) (parsed *query, err error) {
 		return nil, err
 	}
 	if count := len(slices.CompactFunc(certificates, bytes.Equal)); count > 1 {
-		return nil, fmt.Errorf("the input holds %d certificates; look up one at a time", count)
+		return nil, fmt.Errorf("the input contains %d certificates; look up one at a time", count)
 	}
 	parsed.der = certificates[0]
 	if parsed.certificate, err = mtc.ParseCertificate(parsed.der); err != nil {

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// contentSecurityPolicy allows only the page's own files. Trusted Types make the browser refuse every assignment
+	// contentSecurityPolicy allows only the page's own files. Trusted Types make the browser reject every assignment
 	// of a string to an HTML sink, so text from a certificate or a node cannot become markup.
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"

@@ -32,7 +32,7 @@ func TestDiagramContainsTheHashOfEachNode(t *testing.T) {
 				}
 			}
 			if _, err := newProofDiagram(index, nil, &mtc.Proof{Subtree: subtree, InclusionProof: append(proof, mtc.Hash{})}); err == nil {
-				t.Fatalf("a proof of index %d in %v with one more hash was drawn", index, subtree)
+				t.Fatalf("a proof of index %d in %v with one more hash was rendered", index, subtree)
 			}
 		}
 	}

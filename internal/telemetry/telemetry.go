@@ -25,7 +25,7 @@ func NewLogger(output io.Writer, level slog.Leveler) *slog.Logger {
 	}))
 }
 
-// NewRegistry returns a registry that holds the metrics of the process and of the Go runtime.
+// NewRegistry returns a registry that contains the metrics of the process and of the Go runtime.
 func NewRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())

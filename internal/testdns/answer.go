@@ -62,7 +62,7 @@ func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) [
 	s.queryCount.Add(1)
 	response := append(buffer[:0], query[:end]...)
 	clear(response[6:headerSize])
-	response, responseCode := s.appendResponses(response, name, binary.BigEndian.Uint16(query[end-4:]))
+	response, responseCode := s.appendAnswers(response, name, binary.BigEndian.Uint16(query[end-4:]))
 	if responseCode == Drop {
 		return buffer[:0]
 	}
@@ -85,8 +85,8 @@ func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) [
 	return response
 }
 
-// appendResponses follows aliases, as a recursive resolver does.
-func (s *Server) appendResponses(response, name []byte, recordType uint16) (_ []byte, responseCode int) {
+// appendAnswers follows aliases, as a recursive resolver does.
+func (s *Server) appendAnswers(response, name []byte, recordType uint16) (_ []byte, responseCode int) {
 	ownerOffset := headerSize
 	for range maxAliasCount {
 		if string(name) != "test" && !bytes.HasSuffix(name, []byte(".test")) && !bytes.HasSuffix(name, []byte(".arpa")) {

@@ -24,12 +24,12 @@ func TestForwardedAndDelayedResponses(t *testing.T) {
 	for _, network := range []string{"udp", "tcp"} {
 		for _, server := range []*Server{authority, forwarder} {
 			start := time.Now()
-			answers := formatResponses(sendQuery(t, server, network, "Remote.test", dns.TypeTXT))
+			answers := formatAnswers(sendQuery(t, server, network, "Remote.test", dns.TypeTXT))
 			if expected := []string{`Remote.test. 0 IN TXT "for remote.test"`}; !slices.Equal(answers, expected) || time.Since(start) < delay-delayTick {
 				t.Errorf("answers over %s are %q after %v, expected %q after %v", network, answers, time.Since(start), expected, delay)
 			}
 		}
-		if answers := formatResponses(sendQuery(t, forwarder, network, "local.test", dns.TypeTXT)); len(answers) > 0 {
+		if answers := formatAnswers(sendQuery(t, forwarder, network, "local.test", dns.TypeTXT)); len(answers) > 0 {
 			t.Errorf("answers for a name without an authority are %q, expected none", answers)
 		}
 	}

@@ -31,7 +31,7 @@ func sendQuery(t *testing.T, server *Server, network, name string, recordType ui
 	return response
 }
 
-func formatResponses(response *dns.Msg) []string {
+func formatAnswers(response *dns.Msg) []string {
 	var answers []string
 	for _, answer := range response.Answer {
 		answers = append(answers, strings.Join(strings.Fields(answer.String()), " "))
@@ -70,7 +70,7 @@ func TestResponses(t *testing.T) {
 	} {
 		for _, network := range []string{"udp", "tcp"} {
 			response := sendQuery(t, server, network, test.name, test.recordType)
-			if actual := formatResponses(response); response.Rcode != test.code || !slices.Equal(actual, test.expected) {
+			if actual := formatAnswers(response); response.Rcode != test.code || !slices.Equal(actual, test.expected) {
 				t.Errorf("%s %s type %d: code %d, %q; expected code %d, %q", network, test.name, test.recordType, response.Rcode, actual, test.code, test.expected)
 			}
 		}
@@ -110,7 +110,7 @@ func TestControlClient(t *testing.T) {
 		if err := client.RemoveRecord(t.Context(), name, "TXT", step.removed); err != nil {
 			t.Fatal(err)
 		}
-		if actual := formatResponses(sendQuery(t, server, "udp", name, dns.TypeTXT)); len(actual) != step.expectedCount {
+		if actual := formatAnswers(sendQuery(t, server, "udp", name, dns.TypeTXT)); len(actual) != step.expectedCount {
 			t.Errorf("after removing %q: %q, expected %d records", step.removed, actual, step.expectedCount)
 		}
 	}

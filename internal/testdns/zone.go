@@ -85,7 +85,7 @@ func (z *zone) AddRecord(name, recordType, data string) error {
 	z.mutex.Lock()
 	defer z.mutex.Unlock()
 	if z.recordCount >= maxRecordCount {
-		return fmt.Errorf("the server already holds %d records", maxRecordCount)
+		return fmt.Errorf("the server already stores %d records", maxRecordCount)
 	}
 	if !slices.ContainsFunc(z.records[name], added.equal) {
 		z.storeRecords(name, append(slices.Clip(z.records[name]), added))

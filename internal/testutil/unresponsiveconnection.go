@@ -13,7 +13,7 @@ import (
 // sends nothing more, and cancelRequest is called in place of the client's timeout. Later connections work.
 func StartServerWithUnresponsiveConnection(t testing.TB, cancelRequest context.CancelFunc) *httptest.Server {
 	t.Helper()
-	listener := new(silencingListener)
+	listener := new(unresponsiveListener)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if listener.unresponsiveAddress.CompareAndSwap(nil, request.RemoteAddr) {
 			cancelRequest()
@@ -25,19 +25,19 @@ func StartServerWithUnresponsiveConnection(t testing.TB, cancelRequest context.C
 	return server
 }
 
-type silencingListener struct {
+type unresponsiveListener struct {
 	net.Listener
 	unresponsiveAddress atomic.Value
 }
 
-func (l *silencingListener) Accept() (net.Conn, error) {
+func (l *unresponsiveListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	return unresponsiveConnection{connection, l}, err
 }
 
 type unresponsiveConnection struct {
 	net.Conn
-	listener *silencingListener
+	listener *unresponsiveListener
 }
 
 func (c unresponsiveConnection) Write(data []byte) (int, error) {

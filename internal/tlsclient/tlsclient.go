@@ -1,8 +1,8 @@
 // Package tlsclient makes the TLS handshake with a server that may present a Merkle Tree Certificate.
 //
 // crypto/tls always sends signature_algorithms_cert (RFC 8446, Section 4.2.3), which has no code point for
-// a proof, and OpenSSL then refuses to send such a certificate. uTLS can omit the extension, but supports
-// no ML-DSA key. Connect therefore uses uTLS first, and crypto/tls with a server that refuses it.
+// a proof, and OpenSSL then does not send such a certificate. uTLS can omit the extension, but supports
+// no ML-DSA key. Connect therefore uses uTLS first, and crypto/tls with a server that rejects it.
 package tlsclient
 
 import (
@@ -66,7 +66,7 @@ func Connect(ctx context.Context, conn net.Conn, redial func() (net.Conn, error)
 		return client, nil
 	}
 	_ = conn.Close()
-	if ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) { // Only the first attempt got an answer.
+	if ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) { // Only the first attempt got a response.
 		return nil, firstErr
 	}
 	// Neither library exports the type of an alert that it received.

@@ -16,7 +16,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 )
 
-// hostSet holds the site's names as a certificate does, to match them by the same rules.
+// hostSet contains the site's names as a certificate does, to match them by the same rules.
 type hostSet struct{ names x509.Certificate }
 
 func newHostSet(names []string) *hostSet {
@@ -55,7 +55,7 @@ func newRedirector(port int) http.Handler {
 	})
 }
 
-// challengeServer is an acmeclient.Solver that answers http-01, and passes all other requests to next.
+// challengeServer is an acmeclient.Solver that solves http-01, and passes all other requests to next.
 type challengeServer struct {
 	next      http.Handler
 	responses sync.Map // from path to key authorization

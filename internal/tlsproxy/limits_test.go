@@ -57,12 +57,12 @@ func TestProxyClosesTheConnectionOfAStalledClient(t *testing.T) {
 		scheme                  string
 		request, expectedPrefix string
 	}{
-		"handshake":          {header, "tcp", "\x16\x03\x01", ""},
-		"header":             {header, "http", "GET / HTTP/1.1\r\n" + hostField, ""},
-		"between requests":   {idle, "https", "GET / HTTP/1.1\r\n" + hostField + "\r\n", "HTTP/1.1 200"},
-		"forwarded body":     {stall, "https", "POST / HTTP/1.1\r\n" + hostField + incompleteBody, "HTTP/1.1 408"},
-		"body of a redirect": {stall, "http", "POST / HTTP/1.1\r\n" + hostField + incompleteBody, "HTTP/1.1 308"},
-		"body of a refusal":  {stall, "https", "POST / HTTP/1.1\r\nHost: other.example\r\n" + incompleteBody, "HTTP/1.1 421"},
+		"handshake":           {header, "tcp", "\x16\x03\x01", ""},
+		"header":              {header, "http", "GET / HTTP/1.1\r\n" + hostField, ""},
+		"between requests":    {idle, "https", "GET / HTTP/1.1\r\n" + hostField + "\r\n", "HTTP/1.1 200"},
+		"forwarded body":      {stall, "https", "POST / HTTP/1.1\r\n" + hostField + incompleteBody, "HTTP/1.1 408"},
+		"body of a redirect":  {stall, "http", "POST / HTTP/1.1\r\n" + hostField + incompleteBody, "HTTP/1.1 308"},
+		"body of a rejection": {stall, "https", "POST / HTTP/1.1\r\nHost: other.example\r\n" + incompleteBody, "HTTP/1.1 421"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -45,7 +45,7 @@ func getDefaultLimits() clientLimits {
 
 // Config is the input of Run.
 type Config struct {
-	// Request configures the certificate daemon. Without a Solver, HTTPListener answers http-01.
+	// Request configures the certificate daemon. Without a Solver, HTTPListener solves http-01.
 	Request certrequest.Config
 	// Run closes both TCP listeners. HTTPListener may be nil.
 	HTTPSListener, HTTPListener net.Listener

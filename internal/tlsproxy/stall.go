@@ -68,7 +68,7 @@ type stallBody struct {
 	io.ReadCloser
 	timeout     time.Duration
 	hasTimedOut atomic.Bool
-	// hasEnded answers the transport's check for extra bytes, which may come after net/http has closed the body for the
+	// hasEnded serves the transport's check for extra bytes, which may come after net/http has closed the body for the
 	// response. An error there would abort that response.
 	hasEnded bool
 	mutex    sync.Mutex

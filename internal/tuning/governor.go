@@ -20,8 +20,8 @@ const (
 	// One sample with more queueing than maxDelay is a burst, such as the certificates of one round.
 	// Two in a row double the limit, and three lift it. It is below the delay at which a frontend sheds load.
 	maxDelay = 30 * time.Millisecond
-	// The limit is not lowered for holdTime after queueing or a busy Pipeline has raised it.
-	holdTime = 3 * time.Second
+	// The limit is not lowered for cooldownPeriod after queueing or a busy Pipeline has raised it.
+	cooldownPeriod = 3 * time.Second
 
 	// Once per window, the limit moves so that the threads are busy for targetUtilization of the time.
 	window            = time.Second
@@ -43,7 +43,7 @@ const (
 type Workload int
 
 const (
-	// Requests are independent, so a lack of threads shows as busy threads or as queueing.
+	// Requests are independent, so a shortage of threads shows as busy threads or as queueing.
 	Requests Workload = iota
 	// Pipeline has serial stages beside parallel bursts. A stage that waits for a thread lowers the
 	// throughput while the threads are still partly idle (journal/mirror-uploads.md).
@@ -59,7 +59,7 @@ type governor struct {
 	limit, maxLimit int
 	smoothedUsage   float64 // in cores
 	delayedCount    int     // consecutive samples above maxDelay
-	hold            time.Duration
+	cooldown        time.Duration
 	// The sums over the current window.
 	elapsed, cpuTime, delay time.Duration
 	sampleCount             int
@@ -67,7 +67,7 @@ type governor struct {
 
 // addSample accounts for an interval of length elapsed, and returns the new limit.
 func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
-	g.elapsed, g.cpuTime, g.hold = g.elapsed+elapsed, g.cpuTime+cpuTime, max(g.hold-elapsed, 0)
+	g.elapsed, g.cpuTime, g.cooldown = g.elapsed+elapsed, g.cpuTime+cpuTime, max(g.cooldown-elapsed, 0)
 	g.delay, g.sampleCount = g.delay+delay, g.sampleCount+1
 	if g.delayedCount++; delay <= maxDelay {
 		g.delayedCount = 0
@@ -84,16 +84,16 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	needed := int(math.Ceil(usage/utilization)) + spareCount
 	switch {
 	case g.delayedCount > 2, g.workload == Pipeline && g.smoothedUsage > maxPipelineUsage:
-		g.limit, g.hold = g.maxLimit, holdTime
+		g.limit, g.cooldown = g.maxLimit, cooldownPeriod
 	case g.delayedCount == 2:
-		g.limit, g.hold = 2*g.limit, holdTime
+		g.limit, g.cooldown = 2*g.limit, cooldownPeriod
 	case g.elapsed < window:
 		return g.limit
 	case g.delay > time.Duration(g.sampleCount)*maxMeanDelay:
-		g.limit, g.hold = max(g.limit+1, needed), holdTime
+		g.limit, g.cooldown = max(g.limit+1, needed), cooldownPeriod
 	case usage > idleUsage && usage > maxUtilization*float64(g.limit-spareCount):
 		g.limit = needed
-	case g.hold == 0:
+	case g.cooldown == 0:
 		g.limit = min(g.limit, needed)
 	}
 	g.limit = min(max(g.limit, 1), g.maxLimit)
@@ -103,7 +103,7 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 
 // GovernThreads adjusts GOMAXPROCS, never above its default, until ctx ends. measureDelay returns how
 // long a request that arrives now would wait for the CPU. Unlike CPU time, that also shows a
-// lack of threads on a machine whose cores other processes use too.
+// shortage of threads on a machine whose cores other processes use too.
 func GovernThreads(ctx context.Context, workload Workload, measureDelay func() time.Duration) {
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.SetDefaultGOMAXPROCS()

@@ -24,8 +24,8 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 		{"busy without queueing", window, 0.95, 0, 3},
 		{"queueing", 2 * sampleInterval, 2, time.Second, 6},
 		{"more queueing on contended cores", sampleInterval, 0.5, time.Second, 32},
-		{"held", holdTime - window, 6, 0, 32},
-		{"settled", 2 * window, 6, 0, 9},
+		{"cooldown", cooldownPeriod - window, 6, 0, 32},
+		{"stable", 2 * window, 6, 0, 9},
 		{"within the band", 5 * window, 6.9, 0, 9},
 		{"steady short queues", window, 6, 20 * time.Millisecond, 10},
 	})
@@ -39,7 +39,7 @@ func TestFrontendHasNoSpareThread(t *testing.T) {
 		{"one busy thread", window, 1, 0, 2},
 		{"busy without queueing", window, 1.9, 0, 3},
 		{"queueing", 3 * sampleInterval, 3, time.Second, 32},
-		{"settled", holdTime + 2*window, 3.2, 0, 4},
+		{"stable", cooldownPeriod + 2*window, 3.2, 0, 4},
 		{"within the band", 5 * window, 3.4, 0, 4},
 		{"above the band", 2 * window, 3.6, 0, 5},
 	})
@@ -50,8 +50,8 @@ func TestBusyPipelineHasNoLimit(t *testing.T) {
 		{"light load", 2 * window, 0.2, 0, 1},
 		{"one burst", sampleInterval, 1, 0, 1},
 		{"busy without queueing", smoothingTime, 0.8, 0, 32},
-		{"still busy", 2 * holdTime, 0.6, 0, 32},
-		{"light load again", holdTime + 2*window, 0.2, 0, 1},
+		{"still busy", 2 * cooldownPeriod, 0.6, 0, 32},
+		{"light load again", cooldownPeriod + 2*window, 0.2, 0, 1},
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 // minMappedBytes is the size from which an HugeArray has a mapping of its own.
 const minMappedBytes = 256 << 10
 
-// HugeArray holds zeroed elements without pointers. A large one is outside the heap, where it would count twice, because the
+// HugeArray contains zeroed elements without pointers. A large one is outside the heap, where it would count twice, because the
 // heap grows by its live size between collections. Items is valid only while the HugeArray is reachable, so a function that
 // holds the only reference must end with runtime.KeepAlive.
 type HugeArray[T any] struct {

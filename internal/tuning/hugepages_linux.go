@@ -9,7 +9,7 @@ import (
 
 const (
 	maxAdvisedBytes = 1 << 30
-	// The kernel refuses a mapping that exceeds the memory, and the runtime then ends the process.
+	// The kernel rejects a mapping that exceeds the memory, and the runtime then ends the process.
 	memoryDivisor = 4
 )
 

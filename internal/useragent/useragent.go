@@ -1,4 +1,4 @@
-// Package useragent holds the User-Agent of the process's requests to logs, mirrors and time sources. Some operators limit
+// Package useragent stores the User-Agent of the process's requests to logs, mirrors and time sources. Some operators limit
 // the rate of clients that name no contact there: at Sunlight, all of them share 75 requests/s.
 package useragent
 

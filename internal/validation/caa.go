@@ -43,7 +43,7 @@ func (c *check) checkCAANames() *acme.Problem {
 	}
 
 	deadline := time.Now().Add(c.getStepTimeout())
-	var problems, refusals []*acme.Problem
+	var problems, rejections []*acme.Problem
 	for _, name := range c.caa.Names {
 		if name.Identifier.Type != acme.IdentifierDNS {
 			continue
@@ -52,13 +52,13 @@ func (c *check) checkCAANames() *acme.Problem {
 			problem.Identifier = new(name.Identifier)
 			problems = append(problems, problem)
 			if problem.Type == acme.CAA {
-				refusals = append(refusals, problem)
+				rejections = append(rejections, problem)
 			}
 		}
 	}
-	if len(refusals) > 0 { // No answer for another name can change the result.
+	if len(rejections) > 0 { // No answer for another name can change the result.
 		c.attempt = attempt{}
-		return acme.CombineProblems(refusals)
+		return acme.CombineProblems(rejections)
 	}
 	return acme.CombineProblems(problems)
 }

@@ -44,7 +44,7 @@ type check struct {
 	attempt         attempt     // the one in progress
 }
 
-// attempt describes the steps that got no answer. The attempt may go on after one, as with IPv4 after IPv6, but its
+// attempt describes the steps that got no response. The attempt may go on after one, as with IPv4 after IPv6, but its
 // failure is then not definite.
 type attempt struct {
 	isInconclusive bool

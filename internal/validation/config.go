@@ -24,7 +24,7 @@ const (
 	DefaultRetryPeriod = 17 * time.Second
 )
 
-// Config holds the settings of a Validator. Only Resolvers and CAAIdentities are required.
+// Config contains the settings of a Validator. Only Resolvers and CAAIdentities are required.
 type Config struct {
 	// Resolvers lists recursive resolvers as HOST:PORT.
 	Resolvers []string

@@ -27,8 +27,8 @@ const shortDialTimeout = 2500 * time.Millisecond
 var errNoLocalPort = errors.New("no local TCP port is free")
 
 var (
-	// silenceErrors result alike from an outage of the CA's network and of the site's.
-	silenceErrors = []error{
+	// unreachableErrors result alike from an outage of the CA's network and of the site's.
+	unreachableErrors = []error{
 		os.ErrDeadlineExceeded, context.DeadlineExceeded, syscall.ETIMEDOUT, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EHOSTDOWN,
 		syscall.EACCES, // ICMPv6: administratively prohibited
 	}
@@ -103,7 +103,7 @@ func (c *check) dialAddress(address netip.AddrPort, hasFallback bool) (*subscrib
 // recordConnectionError notes in the attempt whether err is this machine's failure, or leaves open whose it is.
 func (c *check) recordConnectionError(address netip.AddrPort, err error) {
 	isCause := func(target error) bool { return errors.Is(err, target) }
-	if slices.ContainsFunc(silenceErrors, isCause) {
+	if slices.ContainsFunc(unreachableErrors, isCause) {
 		c.attempt.isInconclusive = true
 		if c.links != nil && !c.links.hasLink(address) {
 			err = socketloop.ErrNoRoute

@@ -15,7 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 )
 
-// recordingDialer opens no socket. It answers in memory for the addresses in responses.
+// recordingDialer opens no socket. It responds in memory for the addresses in responses.
 type recordingDialer struct {
 	responses map[string]string
 	err       error

@@ -62,7 +62,7 @@ func TestDNSChallenges(t *testing.T) {
 			encoded, problem := fixture.validate(test.challengeType, test.name)
 			checkProblem(t, problem, test.expected, test.detail)
 			if problem == nil && mustDecodeEvidence(t, encoded).RecordSets[0].Records[0] != value {
-				t.Error("the evidence lacks the TXT record")
+				t.Error("the evidence is missing the TXT record")
 			}
 		})
 	}

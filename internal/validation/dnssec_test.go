@@ -162,7 +162,7 @@ func TestAliasesAndRecordFormsWithUnbound(t *testing.T) {
 	checkProblem(t, problem, acme.DNS, "aliases")
 }
 
-func TestRejectedClientOfUnboundIsALocalFailure(t *testing.T) {
+func TestRefusedClientOfUnboundIsALocalFailure(t *testing.T) {
 	t.Parallel()
 	key, zoneText := signZone(nil)
 	address := startUnbound(t, key, zoneText, "access-control: 127.0.0.0/8 refuse")

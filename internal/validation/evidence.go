@@ -36,14 +36,14 @@ func (e *Evidence) recordQuorum(perspectives []Perspective, results []perspectiv
 		switch {
 		case result.err != nil:
 			dissent.Detail = truncateText(result.err.Error())
-		case result.verdict == nil:
+		case result.reply == nil:
 			dissent.Result = ResultNotAwaited
-		case result.verdict.Corroborated:
+		case result.reply.Corroborated:
 			e.Perspectives = append(e.Perspectives, dissent.Name)
-			e.PersistUntil = selectEarlierEnd(e.PersistUntil, result.verdict.PersistUntil)
+			e.PersistUntil = selectEarlierEnd(e.PersistUntil, result.reply.PersistUntil)
 			continue
-		case result.verdict.Problem != nil:
-			dissent.Result, dissent.Detail = ResultRejected, truncateText(result.verdict.Problem.Detail)
+		case result.reply.Problem != nil:
+			dissent.Result, dissent.Detail = ResultRejected, truncateText(result.reply.Problem.Detail)
 		}
 		e.Dissents = append(e.Dissents, dissent)
 	}

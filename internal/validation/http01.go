@@ -227,7 +227,7 @@ func readResponse(reader *bufio.Reader) (httpResponse, error) {
 		}
 		result := httpResponse{status: response.StatusCode}
 		if locations := response.Header["Location"]; len(locations) > 0 {
-			result.location = locations[len(locations)-1] // The Baseline Requirements demand the final value.
+			result.location = locations[len(locations)-1] // The Baseline Requirements require the final value.
 		}
 		if result.status != http.StatusOK {
 			return result, nil

@@ -24,7 +24,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 )
 
-// serveResponse answers every request with the same bytes.
+// serveResponse responds to every request with the same bytes.
 func serveResponse(t testing.TB, response string) int {
 	return serveConnections(t, func(conn net.Conn) {
 		if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
@@ -121,7 +121,7 @@ func TestHTTPRedirects(t *testing.T) {
 		}
 		checkProblem(t, problem, "", "")
 		if connections := mustDecodeEvidence(t, encoded).Connections; !strings.Contains(connections[len(connections)-1].RedirectURL, "/0") {
-			t.Errorf("redirect to %s: the evidence %+v lacks the final URL", test.location, connections)
+			t.Errorf("redirect to %s: the evidence %+v is missing the final URL", test.location, connections)
 		}
 	}
 }

@@ -66,14 +66,14 @@ type Evidence struct {
 	// Identifier is empty for a CAA check, which covers every DNS name of its certificate.
 	Identifier  string       `json:"identifier,omitempty"`
 	Connections []Connection `json:"connections,omitempty"`
-	// RecordSets holds the matching TXT record, or each relevant CAA record set that exists.
+	// RecordSets contains the matching TXT record, or each relevant CAA record set that exists.
 	RecordSets []RecordSet `json:"record_sets,omitempty"`
 	// Perspectives names the remote perspectives that corroborated the result, of PerspectiveCount asked.
 	Perspectives     []string `json:"perspectives,omitempty"`
 	PerspectiveCount int      `json:"perspective_count,omitzero"`
 	// PersistUntil is the earliest such parameter among the records of dns-persist-01 that this node and the quorum found, or 0.
 	PersistUntil int64 `json:"persist_until,omitzero"`
-	// Dissents holds the result of each asked perspective that is not in Perspectives.
+	// Dissents contains the result of each asked perspective that is not in Perspectives.
 	Dissents []Dissent `json:"other_perspectives,omitempty"`
 }
 
@@ -92,7 +92,7 @@ type Connection struct {
 	RedirectURL string `json:"redirect_url,omitempty"`
 }
 
-// RecordSet holds DNS records of one name, in presentation format.
+// RecordSet contains DNS records of one name, in presentation format.
 type RecordSet struct {
 	Name    string   `json:"name"`
 	Records []string `json:"records"`

@@ -46,11 +46,11 @@ func (m *metrics) countCheck(method string, problem *acme.Problem) {
 	m.checks.WithLabelValues(method, result).Inc()
 }
 
-func (m *metrics) countCorroboration(perspective string, reply perspectiveResult) {
+func (m *metrics) countCorroboration(perspective string, call perspectiveResult) {
 	result := resultFailed
-	if reply.err != nil {
+	if call.err != nil {
 		result = resultUnavailable
-	} else if reply.verdict.Corroborated {
+	} else if call.reply.Corroborated {
 		result = resultPassed
 	}
 	m.corroborations.WithLabelValues(perspective, result).Inc()

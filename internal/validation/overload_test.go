@@ -19,13 +19,13 @@ import (
 const upstreamDelay = 300 * time.Millisecond
 
 // startDistantUnbound returns an Unbound whose only name server answers after upstreamDelay.
-// No name has a record, and those that start with "silent" get no response.
+// No name has a record, and those that start with "unresponsive" get no response.
 func startDistantUnbound(t *testing.T, settings string) (address string) {
 	rootStart, testStart := testutil.Must(dns.NewRR(". 3600 SOA a. a. 1 60 60 60 60")), testutil.Must(dns.NewRR("test. 3600 SOA a. a. 1 60 60 60 60"))
 	return startUnboundWithUpstream(t, settings, func(writer dns.ResponseWriter, query *dns.Msg) {
 		reply, name := (&dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true, RecursionAvailable: true}}).SetReply(query), strings.ToLower(query.Question[0].Name)
 		switch {
-		case strings.HasPrefix(name, "silent"):
+		case strings.HasPrefix(name, "unresponsive"):
 			return
 		case name == "." && query.Question[0].Qtype == dns.TypeSOA:
 			reply.Answer = []dns.RR{rootStart}
@@ -185,14 +185,14 @@ func TestOverloadAfterALateFirstProbeIsALocalFailure(t *testing.T) {
 }
 
 func TestUnresponsiveDomainBehindUnboundIsTheSubscribersFailure(t *testing.T) {
-	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, ResponseTimeout: 2 * time.Second}).checkCAA("silent.test")
+	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, ResponseTimeout: 2 * time.Second}).checkCAA("unresponsive.test")
 	checkProblem(t, problem, acme.DNS, "name servers")
 }
 
 // Unbound responds to the controls while the domain's queries are in progress.
 func TestUnresponsiveDomainBehindUnboundFailsAfterItsRetries(t *testing.T) {
 	t.Parallel()
-	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, RetryPeriod: DefaultRetryPeriod}).checkCAA("silent.test")
+	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, RetryPeriod: DefaultRetryPeriod}).checkCAA("unresponsive.test")
 	checkProblem(t, problem, acme.DNS, "")
 }
 

@@ -117,7 +117,7 @@ func TestPerspectivesMustSeeAPersistentRecordOfTheSameAccount(t *testing.T) {
 	request.SkippedLabelCount = 1
 	encoded, problem := fixture.Validate(t.Context(), request)
 	if checkProblem(t, problem, "", ""); mustDecodeEvidence(t, encoded).PerspectiveCount != 2 {
-		t.Error("the evidence lacks the perspectives")
+		t.Error("the evidence is missing the perspectives")
 	}
 	_, problem = fixture.validate(acme.ChallengeDNSPersist01, "hijacked.test")
 	checkProblem(t, problem, acme.IncorrectResponse, "remote network perspective")

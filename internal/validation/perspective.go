@@ -14,7 +14,7 @@ import (
 )
 
 // remoteTimeoutFactor times the response timeout bounds a remote check. It exceeds firstAttemptTimeoutFactor, so
-// that a perspective reports a slow subscriber as a refusal, and not as its own failure.
+// that a perspective reports a slow subscriber as a rejection, and not as its own failure.
 const remoteTimeoutFactor = firstAttemptTimeoutFactor + 1
 
 // reconnectDelay lets an rpc.Client connect again. Until then its calls fail at once.
@@ -36,7 +36,7 @@ type Perspective struct {
 // SetPerspectives replaces Config.Perspectives for later checks. The list must be empty or allow a quorum.
 func (v *Validator) SetPerspectives(perspectives []Perspective) { v.perspectives.Store(&perspectives) }
 
-// ServePerspective makes v answer the corroboration requests of frontends.
+// ServePerspective makes v serve the corroboration requests of frontends.
 func (v *Validator) ServePerspective(mux *rpc.Mux) {
 	slowValidations := semaphore.NewWeighted(int64(CountSlowSlots(v.config.MaxConcurrent)))
 	slowCAAChecks := semaphore.NewWeighted(int64(CountSlowSlots(v.config.MaxConcurrent)))
@@ -87,9 +87,9 @@ func (v *Validator) getRemoteTimeout() time.Duration {
 
 // perspectiveResult is the reply of the perspective at index, or the error that replaced it.
 type perspectiveResult struct {
-	index   int
-	verdict *Result
-	err     error
+	index int
+	reply *Result
+	err   error
 }
 
 // callPerspective sends the check to perspective, which tries it for retryPeriod.
@@ -103,7 +103,7 @@ func (c *check) callPerspective(perspective Perspective, retryPeriod time.Durati
 }
 
 // corroborate repeats the check at perspectives, and returns the last result of each, and a problem unless they are a quorum,
-// as soon as the outcome is certain. The subscriber is at fault only if the refusals alone make a quorum impossible.
+// as soon as the outcome is certain. The subscriber is at fault only if the rejections alone make a quorum impossible.
 // Failed attempts and failed calls are repeated until retryDeadline.
 func (c *check) corroborate(ctx context.Context, perspectives []Perspective, retryDeadline time.Time) ([]perspectiveResult, *acme.Problem) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -111,8 +111,8 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 	results := make(chan perspectiveResult, len(perspectives)) // Each perspective has at most one call in progress.
 	startCall := func(index int) {
 		if ctx.Err() == nil {
-			c.callPerspective(perspectives[index], time.Until(retryDeadline), func(verdict *Result, err error) {
-				results <- perspectiveResult{index, verdict, err}
+			c.callPerspective(perspectives[index], time.Until(retryDeadline), func(reply *Result, err error) {
+				results <- perspectiveResult{index, reply, err}
 			})
 		}
 	}
@@ -121,7 +121,7 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 	}
 	lastResults := make([]perspectiveResult, len(perspectives))
 	var corroborating []Perspective
-	notRefusing := slices.Clone(perspectives)
+	notRejecting := slices.Clone(perspectives)
 	for pendingCount := len(perspectives); pendingCount > 0; {
 		var result perspectiveResult
 		select {
@@ -136,20 +136,20 @@ func (c *check) corroborate(ctx context.Context, perspectives []Perspective, ret
 		switch {
 		case errors.Is(result.err, rpc.ErrOverloaded):
 		case result.err != nil:
-			// A repeated call needs time for retries of its own, or one lost packet could make it a refusal.
+			// A repeated call needs time for retries of its own, or one lost packet could make it a rejection.
 			if time.Until(retryDeadline) > minStepTimeout && c.lifetime.Err() == nil {
 				pendingCount++
 				time.AfterFunc(reconnectDelay, func() { startCall(result.index) })
 			}
-		case result.verdict.Corroborated:
+		case result.reply.Corroborated:
 			if corroborating = append(corroborating, perspective); hasQuorum(corroborating, len(perspectives)) {
 				return lastResults, nil
 			}
-		case result.verdict.Problem != nil:
-			problem := result.verdict.Problem
+		case result.reply.Problem != nil:
+			problem := result.reply.Problem
 			c.config.Logger.Info("perspective did not corroborate", "perspective", perspective.Name, "method", c.evidence.Method, "problem", problem)
-			notRefusing = slices.DeleteFunc(notRefusing, func(other Perspective) bool { return other.Name == perspective.Name })
-			if !hasQuorum(notRefusing, len(perspectives)) {
+			notRejecting = slices.DeleteFunc(notRejecting, func(other Perspective) bool { return other.Name == perspective.Name })
+			if !hasQuorum(notRejecting, len(perspectives)) {
 				problem.Detail = fmt.Sprintf("from the remote network perspective %s (%s): %s", perspective.Name, perspective.Registry, problem.Detail)
 				return lastResults, problem
 			}

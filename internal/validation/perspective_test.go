@@ -23,7 +23,7 @@ func (c stubCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, 
 // newPerspective returns a perspective with its own DNS server, which behaves as state says.
 func newPerspective(t *testing.T, name, registry, state string) Perspective {
 	switch state {
-	case "silent":
+	case "unresponsive":
 		return Perspective{name, registry, stubCaller{}}
 	case "down":
 		return Perspective{name, registry, stubCaller{rpc.ErrUnavailable}}
@@ -33,7 +33,7 @@ func newPerspective(t *testing.T, name, registry, state string) Perspective {
 	switch state {
 	case "agrees":
 		remote.addRecords("_acme-challenge.a.test TXT " + computeTXTValue())
-	case "refuses":
+	case "rejects":
 		remote.addRecords(`a.test CAA 0 issue ";"`)
 	case "noresolver":
 		remote.Close()
@@ -46,7 +46,7 @@ func newPerspective(t *testing.T, name, registry, state string) Perspective {
 // checkDissents requires one result for each perspective, which matches its state unless the check has ended before it.
 func checkDissents(t *testing.T, evidence *Evidence, states []string) {
 	t.Helper()
-	expectedResults := map[string]string{"refuses": ResultRejected, "down": ResultUnavailable, "noresolver": ResultUnavailable}
+	expectedResults := map[string]string{"rejects": ResultRejected, "down": ResultUnavailable, "noresolver": ResultUnavailable}
 	for _, dissent := range evidence.Dissents {
 		if state := states[dissent.Name[0]-'a']; dissent.Result != ResultNotAwaited && dissent.Result != expectedResults[state] {
 			t.Errorf("a perspective in the state %q has the result %+v", state, dissent)
@@ -61,22 +61,22 @@ func TestPerspectiveQuorum(t *testing.T) {
 	const passes, fails, unavailable = "passes", "fails", "unavailable"
 	// The first two perspectives are in one region and all others in a second one.
 	for states, expected := range map[string]string{
-		"agrees agrees agrees agrees agrees":            passes,
-		"refuses agrees agrees agrees agrees":           passes,
-		"agrees agrees agrees agrees silent":            passes,
-		"agrees refuses agrees agrees down agrees":      passes,
-		"refuses agrees refuses agrees agrees":          fails,
-		"refuses refuses silent silent silent":          fails,
-		"refuses agrees refuses refuses agrees agrees":  fails,
-		"refuses refuses agrees agrees agrees agrees":   fails, // The rest are in one region.
-		"agrees agrees refuses":                         fails,
-		"agrees agrees down":                            unavailable,
-		"down agrees down agrees agrees":                unavailable,
-		"refuses agrees down agrees agrees":             unavailable,
-		"noresolver agrees noresolver agrees agrees":    unavailable,
-		"down agrees down down agrees agrees agrees":    unavailable,
-		"agrees silent agrees silent agrees agrees":     passes,
-		"down down down down down down down down down ": unavailable,
+		"agrees agrees agrees agrees agrees":                     passes,
+		"rejects agrees agrees agrees agrees":                    passes,
+		"agrees agrees agrees agrees unresponsive":               passes,
+		"agrees rejects agrees agrees down agrees":               passes,
+		"rejects agrees rejects agrees agrees":                   fails,
+		"rejects rejects unresponsive unresponsive unresponsive": fails,
+		"rejects agrees rejects rejects agrees agrees":           fails,
+		"rejects rejects agrees agrees agrees agrees":            fails, // The rest are in one region.
+		"agrees agrees rejects":                                  fails,
+		"agrees agrees down":                                     unavailable,
+		"down agrees down agrees agrees":                         unavailable,
+		"rejects agrees down agrees agrees":                      unavailable,
+		"noresolver agrees noresolver agrees agrees":             unavailable,
+		"down agrees down down agrees agrees agrees":             unavailable,
+		"agrees unresponsive agrees unresponsive agrees agrees":  passes,
+		"down down down down down down down down down ":          unavailable,
 	} {
 		t.Run(states, func(t *testing.T) {
 			var perspectives []Perspective
@@ -85,11 +85,11 @@ func TestPerspectiveQuorum(t *testing.T) {
 			}
 			primary := newFixture(t, Config{Perspectives: perspectives})
 			primary.addRecords("_acme-challenge.a.test TXT " + computeTXTValue())
-			check := func(encoded []byte, problem *acme.Problem, refusal acme.ProblemType) {
+			check := func(encoded []byte, problem *acme.Problem, rejection acme.ProblemType) {
 				checkDissents(t, mustDecodeEvidence(t, encoded), strings.Fields(states))
 				switch expected {
 				case fails:
-					checkProblem(t, problem, refusal, "from the remote network perspective")
+					checkProblem(t, problem, rejection, "from the remote network perspective")
 				case unavailable:
 					checkProblem(t, problem, acme.ServerInternal, "no quorum")
 				default:

@@ -22,10 +22,10 @@ const (
 // retry repeats an attempt that failed with problem, but not definitely (RFC 8555, Section 8.2).
 //
 // An outage of the CA's path and one of the site's give the same packets, so no timeout, "unreachable" or SERVFAIL is
-// attributed to either. Attempts continue until one passes or gets a definite answer, or the retry period ends. That outlasts
+// attributed to either. Attempts continue until one passes or gets a definite result, or the retry period ends. That outlasts
 // a short outage of any kind. The last problem then counts against the site, unless the CA has seen a fault of its own
 // in the second half of the period (see findLocalFailure), or the perspectives reach the site. The result is then a local
-// failure, which holds no memory and lets a later call start a new period.
+// failure, which uses no memory and lets a later call start a new period.
 func (c *check) retry(problem *acme.Problem) *acme.Problem {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -95,7 +95,7 @@ func (c *check) findLocalFailure(ctx context.Context) *acme.Problem {
 	return nil
 }
 
-// remoteAttempt holds the arguments and the results of a call of corroborate.
+// remoteAttempt contains the arguments and the results of a call of corroborate.
 type remoteAttempt struct {
 	perspectives []Perspective
 	results      []perspectiveResult

@@ -49,16 +49,16 @@ var partialFaults = map[string]fault{
 
 // evidentFaults are those that the CA can tell from a broken site.
 var evidentFaults = map[string]fault{
-	"silent uplink":            {dialErr: os.ErrDeadlineExceeded, responseCode: testdns.Drop, matchesQuestion: isRecursion},
-	"unreachable uplink":       {dialErr: syscall.EHOSTUNREACH, responseCode: dns.RcodeServerFailure, matchesQuestion: isRecursion},
-	"no route":                 {dialErr: socketloop.ErrNoRoute},
-	"no file descriptor":       {dialErr: syscall.EMFILE},
-	"paused resolver":          {responseCode: testdns.Drop},
-	"refusing resolver":        {responseCode: dns.RcodeRefused},
-	"stopped resolver":         {isResolverStopped: true},
-	"resolver without TCP":     {breaksTCP: true},
-	"failing top-level domain": {responseCode: dns.RcodeServerFailure, matchesQuestion: func(q dns.Question) bool { return dns.IsSubDomain("test.", q.Name) }},
-	"silent top-level domain":  {responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return dns.IsSubDomain("test.", q.Name) }},
+	"unresponsive uplink":           {dialErr: os.ErrDeadlineExceeded, responseCode: testdns.Drop, matchesQuestion: isRecursion},
+	"unreachable uplink":            {dialErr: syscall.EHOSTUNREACH, responseCode: dns.RcodeServerFailure, matchesQuestion: isRecursion},
+	"no route":                      {dialErr: socketloop.ErrNoRoute},
+	"no file descriptor":            {dialErr: syscall.EMFILE},
+	"paused resolver":               {responseCode: testdns.Drop},
+	"refusing resolver":             {responseCode: dns.RcodeRefused},
+	"stopped resolver":              {isResolverStopped: true},
+	"resolver without TCP":          {breaksTCP: true},
+	"failing top-level domain":      {responseCode: dns.RcodeServerFailure, matchesQuestion: func(q dns.Question) bool { return dns.IsSubDomain("test.", q.Name) }},
+	"unresponsive top-level domain": {responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return dns.IsSubDomain("test.", q.Name) }},
 }
 
 func (f fault) during(start, end time.Duration) []fault {
@@ -170,17 +170,17 @@ func TestBrokenSiteFailsWithinThePeriod(t *testing.T) {
 			expected     acme.ProblemType
 			detail       string
 		}{
-			"firewall":              {methodHTTP, "dual.test", &simulatedNetwork{}, []fault{dropped}, acme.Connection, "timeout"},
-			"firewall for TLS":      {methodTLS, "a.test", &simulatedNetwork{}, []fault{dropped}, acme.Connection, "timeout"},
-			"unreachable":           {methodHTTP, "a.test", &simulatedNetwork{}, []fault{partialFaults["unreachable host"]}, acme.Connection, "no route to host"},
-			"no response":           {methodHTTP, "a.test", &simulatedNetwork{getResponse: respondWith("")}, nil, acme.Connection, "timeout"},
-			"no handshake":          {methodTLS, "a.test", &simulatedNetwork{siteDelay: 30 * time.Second}, nil, acme.TLS, "timeout"},
-			"slow, then a firewall": {methodHTTP, "redirect.test", &simulatedNetwork{siteDelay: 9 * time.Second}, []fault{droppedTLS}, acme.Connection, "timeout"},
-			"no AAAA, firewall":     {methodHTTP, "redirect.test", &simulatedNetwork{}, []fault{droppedAAAA, droppedTLS}, acme.Connection, "timeout"},
-			"silent name servers":   {methodHTTP, "a.test", &simulatedNetwork{}, []fault{partialFaults["dropped recursions"]}, acme.DNS, "timed out"},
-			"no TXT response":       {methodDNS, "a.test", &simulatedNetwork{}, []fault{partialFaults["dropped recursions"]}, acme.DNS, "timed out"},
-			"no CAA response":       {MethodCAA, "a.test b.test", &simulatedNetwork{}, []fault{partialFaults["dropped recursions"]}, acme.DNS, "timed out"},
-			"SERVFAIL":              {MethodCAA, "a.test", &simulatedNetwork{}, []fault{partialFaults["recursions with SERVFAIL"]}, acme.DNS, "SERVFAIL"},
+			"firewall":                  {methodHTTP, "dual.test", &simulatedNetwork{}, []fault{dropped}, acme.Connection, "timeout"},
+			"firewall for TLS":          {methodTLS, "a.test", &simulatedNetwork{}, []fault{dropped}, acme.Connection, "timeout"},
+			"unreachable":               {methodHTTP, "a.test", &simulatedNetwork{}, []fault{partialFaults["unreachable host"]}, acme.Connection, "no route to host"},
+			"no response":               {methodHTTP, "a.test", &simulatedNetwork{getResponse: respondWith("")}, nil, acme.Connection, "timeout"},
+			"no handshake":              {methodTLS, "a.test", &simulatedNetwork{siteDelay: 30 * time.Second}, nil, acme.TLS, "timeout"},
+			"slow, then a firewall":     {methodHTTP, "redirect.test", &simulatedNetwork{siteDelay: 9 * time.Second}, []fault{droppedTLS}, acme.Connection, "timeout"},
+			"no AAAA, firewall":         {methodHTTP, "redirect.test", &simulatedNetwork{}, []fault{droppedAAAA, droppedTLS}, acme.Connection, "timeout"},
+			"unresponsive name servers": {methodHTTP, "a.test", &simulatedNetwork{}, []fault{partialFaults["dropped recursions"]}, acme.DNS, "timed out"},
+			"no TXT response":           {methodDNS, "a.test", &simulatedNetwork{}, []fault{partialFaults["dropped recursions"]}, acme.DNS, "timed out"},
+			"no CAA response":           {MethodCAA, "a.test b.test", &simulatedNetwork{}, []fault{partialFaults["dropped recursions"]}, acme.DNS, "timed out"},
+			"SERVFAIL":                  {MethodCAA, "a.test", &simulatedNetwork{}, []fault{partialFaults["recursions with SERVFAIL"]}, acme.DNS, "SERVFAIL"},
 		} {
 			simulate(t, func(t *testing.T) {
 				n := test.network
@@ -225,7 +225,7 @@ func TestBrokenDomainsCauseFewProbes(t *testing.T) {
 	}
 }
 
-func TestDefiniteResponseIsNotRetried(t *testing.T) {
+func TestDefiniteResultIsNotRetried(t *testing.T) {
 	for description, test := range map[string]struct {
 		method, name string
 		network      *simulatedNetwork
@@ -235,7 +235,7 @@ func TestDefiniteResponseIsNotRetried(t *testing.T) {
 		"status 503": {methodHTTP, "a.test", &simulatedNetwork{getResponse: respondWith(formatResponse(503, ""))}, acme.Unauthorized},
 		"refused":    {methodTLS, "a.test", &simulatedNetwork{faults: fault{dialErr: syscall.ECONNREFUSED}.during(0, forever)}, acme.Connection},
 		"NXDOMAIN":   {methodDNS, "a.test", &simulatedNetwork{faults: fault{responseCode: dns.RcodeNameError}.during(0, forever)}, acme.DNS},
-		"CAA refusal beside SERVFAIL": {MethodCAA, "broken.test forbidden.test", &simulatedNetwork{faults: fault{
+		"CAA rejection beside SERVFAIL": {MethodCAA, "broken.test forbidden.test", &simulatedNetwork{faults: fault{
 			responseCode: dns.RcodeServerFailure, matchesQuestion: func(q dns.Question) bool { return q.Name == "broken.test." },
 		}.during(0, forever)}, acme.CAA},
 	} {
@@ -348,7 +348,7 @@ func TestPublicCANeverTakesItsResolverForIsolated(t *testing.T) {
 	filter := fault{responseCode: dns.RcodeRefused, matchesQuestion: isProbe}
 	for expected, faults := range map[acme.ProblemType][]fault{
 		acme.ServerInternal: overload.during(-forever, forever),
-		acme.DNS:            append(filter.during(-forever, forever), overload.during(-forever, forever)...), // A refusal is no overload.
+		acme.DNS:            append(filter.during(-forever, forever), overload.during(-forever, forever)...), // REFUSED is no overload.
 	} {
 		simulate(t, func(t *testing.T) {
 			n := &simulatedNetwork{faults: faults}
@@ -384,7 +384,7 @@ func TestRecoveringResolverFailsNoHealthyDomain(t *testing.T) {
 	for _, duration := range []time.Duration{20 * time.Second, 5 * time.Minute} {
 		simulate(t, func(t *testing.T) {
 			recoveryEnd := duration + min(duration, 30*time.Second) - 3*time.Second
-			n := &simulatedNetwork{faults: append(evidentFaults["silent uplink"].during(0, duration), partialFaults["dropped recursions"].during(0, recoveryEnd)...)}
+			n := &simulatedNetwork{faults: append(evidentFaults["unresponsive uplink"].during(0, duration), partialFaults["dropped recursions"].during(0, recoveryEnd)...)}
 			v := n.start(t, Config{})
 			problem, _ := v.runCheck(n, MethodCAA, "a.test")
 			for IsLocalFailure(problem) && time.Since(n.origin) < time.Hour {
@@ -396,7 +396,7 @@ func TestRecoveringResolverFailsNoHealthyDomain(t *testing.T) {
 }
 
 func TestTwoResolvers(t *testing.T) {
-	for _, description := range []string{"silent uplink", "unreachable uplink", "paused resolver", "refusing resolver", "stopped resolver"} {
+	for _, description := range []string{"unresponsive uplink", "unreachable uplink", "paused resolver", "refusing resolver", "stopped resolver"} {
 		for siteState, test := range map[string]struct {
 			faults   []fault
 			method   string
@@ -406,7 +406,7 @@ func TestTwoResolvers(t *testing.T) {
 			"with SERVFAIL":         {partialFaults["recursions with SERVFAIL"].during(0, forever), MethodCAA, acme.DNS},
 			"without name servers":  {partialFaults["dropped recursions"].during(0, forever), methodDNS, acme.DNS},
 			"behind a firewall":     {partialFaults["dropped connections"].during(0, forever), methodHTTP, acme.Connection},
-			"with both cut off":     {evidentFaults["silent uplink"].during(0, forever), methodHTTP, acme.ServerInternal},
+			"with both cut off":     {evidentFaults["unresponsive uplink"].during(0, forever), methodHTTP, acme.ServerInternal},
 			"with the other paused": {evidentFaults["paused resolver"].during(0, forever), MethodCAA, acme.ServerInternal},
 		} {
 			simulate(t, func(t *testing.T) {
@@ -444,7 +444,7 @@ func TestOverloadedResolverFailsNoHealthyDomain(t *testing.T) {
 	}
 }
 
-// The resolver's queue holds two recursions and drains between bursts, so every probe passes.
+// The resolver's queue contains two recursions and drains between bursts, so every probe passes.
 func TestResolverThatDropsBurstsFailsNoHealthySite(t *testing.T) {
 	t.Parallel()
 	for _, method := range []string{methodHTTP, methodDNS, MethodCAA} {
@@ -461,13 +461,13 @@ func TestResolverThatDropsBurstsFailsNoHealthySite(t *testing.T) {
 	}
 }
 
-// Silent domains are almost all of the load, and share their batches with the other checks.
+// Unresponsive domains are almost all of the load, and share their batches with the other checks.
 func TestManyUnresponsiveDomainsAreNoOverload(t *testing.T) {
 	t.Parallel()
 	for _, secondResolver := range []*simulatedNetwork{nil, {maxBurstSize: 2}} {
 		simulate(t, func(t *testing.T) {
-			silent := fault{responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return strings.Contains(q.Name, "silent") }}
-			n := &simulatedNetwork{faults: slices.Concat(silent.during(0, forever), partialFaults["dropped connections"].during(0, forever))}
+			unresponsive := fault{responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return strings.Contains(q.Name, "unresponsive") }}
+			n := &simulatedNetwork{faults: slices.Concat(unresponsive.during(0, forever), partialFaults["dropped connections"].during(0, forever))}
 			if n.secondResolver = secondResolver; secondResolver != nil {
 				secondResolver.faults = n.faults
 			}
@@ -477,7 +477,7 @@ func TestManyUnresponsiveDomainsAreNoOverload(t *testing.T) {
 				method, nameFormat string
 				count              int
 				expected           acme.ProblemType
-			}{{MethodCAA, "www.silent%d.test", 1000, acme.DNS}, {methodHTTP, "firewall%d.test", 10, acme.Connection}, {methodDNS, "site%d.test", 10, ""}} {
+			}{{MethodCAA, "www.unresponsive%d.test", 1000, acme.DNS}, {methodHTTP, "firewall%d.test", 10, acme.Connection}, {methodDNS, "site%d.test", 10, ""}} {
 				running.Go(func() {
 					if counts := v.countResults(n, load.method, load.nameFormat, load.count); counts[load.expected] != load.count || time.Since(n.origin) > maxFailureDuration {
 						t.Errorf("%s: results by problem type: %v after %s, expected only %q", load.nameFormat, counts, time.Since(n.origin), load.expected)
@@ -507,7 +507,7 @@ func (f *fixture) countResults(n *simulatedNetwork, method, nameFormat string, c
 }
 
 // No attempt gets the answers for all names.
-func TestCAARetryKeepsTheResponsesOfOtherNames(t *testing.T) {
+func TestCAARetryKeepsTheAnswersOfOtherNames(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		failName := func(name string) fault {
 			return fault{responseCode: dns.RcodeServerFailure, matchesQuestion: func(q dns.Question) bool { return q.Name == name }}
@@ -618,7 +618,7 @@ func TestOutagesWithPerspectives(t *testing.T) {
 	}
 }
 
-// 20 sites that block the perspectives start each second, and would hold 340 of their 200 slots.
+// 20 sites that block the perspectives start each second, and would occupy 340 of their 200 slots.
 func TestBlockedPerspectivesKeepRoomForHealthySites(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		blocked := fault{responseCode: testdns.Drop, matchesQuestion: func(q dns.Question) bool { return strings.Contains(q.Name, "blocking") }}.during(0, forever)

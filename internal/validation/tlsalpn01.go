@@ -67,7 +67,7 @@ func checkChallengeCertificate(certificate *x509.Certificate, request *Request) 
 		return errors.New("it is not self-signed")
 	}
 	if !hasOnlyIdentifier(certificate, request.Identifier) {
-		return fmt.Errorf("its subjectAltName must hold %q and nothing else", request.Identifier.Value)
+		return fmt.Errorf("its subjectAltName must contain %q and nothing else", request.Identifier.Value)
 	}
 	extension := findExtension(certificate, oidACMEIdentifier)
 	if extension == nil {

@@ -1,5 +1,3 @@
-// Package validation checks control of identifiers (RFC 8555, Section 8; RFC 8737; RFC 8738;
-// draft-ietf-acme-dns-account-label; draft-ietf-acme-dns-persist) and CAA records (RFC 8659; RFC 8657).
 package validation
 
 import (

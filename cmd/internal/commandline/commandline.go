@@ -1,4 +1,4 @@
-// Package commandline holds the parsing rules that all commands of both programs share.
+// Package commandline contains the parsing rules that all commands of both programs share.
 package commandline
 
 import (

@@ -167,7 +167,7 @@ func (h *Health) compareConfigurations(statuses []Status) {
 			variants = append(variants, fmt.Sprintf("%s (%s)", formatNames(names), digest))
 		}
 		slices.Sort(variants)
-		severity := SeverityFault // The same order can get different answers.
+		severity := SeverityFault // The same order can get different results.
 		if key.part == ClusterFilePart {
 			severity = SeverityWarning
 		}

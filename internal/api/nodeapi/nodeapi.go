@@ -1,4 +1,4 @@
-// Package nodeapi holds what every node answers, whatever its role: its status and the common admin operations.
+// Package nodeapi defines what every node serves, whatever its role: its status and the common admin operations.
 package nodeapi
 
 import (
@@ -153,14 +153,14 @@ const (
 	Recover admin.Operation[RecoveryRequest, RecoveryReply] = "recover"
 )
 
-// RecoveryRequest holds the options of a recovery. A shard accepts none of sequencerapi.RecoveryRequest.
+// RecoveryRequest contains the options of a recovery. A shard accepts none of sequencerapi.RecoveryRequest.
 type RecoveryRequest struct {
 	// UntilIndex, unless it is 0, is the last Raft entry to keep.
 	UntilIndex uint64                       `json:"until_index,omitzero"`
 	Sequencer  sequencerapi.RecoveryRequest `json:"sequencer,omitzero"`
 }
 
-// RecoveryReply holds sentences for the operator. It has none if the group needs no recovery.
+// RecoveryReply contains sentences for the operator. It has none if the group needs no recovery.
 type RecoveryReply struct {
 	Sentences []string `json:"sentences"`
 }

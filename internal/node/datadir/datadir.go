@@ -130,7 +130,7 @@ func (d *Directory) watchOwner() (stop func()) {
 }
 
 // restoreOwner replaces a stamp that was deleted while the node runs. The role writes its own files again, and the
-// next start would refuse them without a stamp.
+// next start would reject them without a stamp.
 func (d *Directory) restoreOwner() {
 	path := filepath.Join(d.path, ownerFileName)
 	if !durablefile.IsMissing(vfs.Default, path) {

@@ -19,7 +19,7 @@ import (
 
 const (
 	ownerFileName = "owner.json"
-	// ownerFormatVersion covers all files of a data directory, so a program refuses those of a later one before it reads any.
+	// ownerFormatVersion covers all files of a data directory, so a program rejects those of a later one before it reads any.
 	ownerFormatVersion = 3
 	// earlierOwnerFormatVersion is in the stamps of the format versions 1 and 2, whose files this program opens as they are.
 	earlierOwnerFormatVersion = 1
@@ -28,7 +28,7 @@ const (
 var errOwnerCorrupt = errors.New(ownerFileName + " is corrupt")
 
 // Owner identifies the only node that may use a data directory. Any copy of its own directory is acceptable to a
-// node, however old: its role catches up before it answers.
+// node, however old: its role catches up before it responds.
 type Owner struct {
 	Version int         `json:"version"`
 	Name    string      `json:"name"`
@@ -78,7 +78,7 @@ func checkOwner(path string, expected Owner) error {
 			return err
 		}
 		if differsInOneBit(text, stamp) || parseErr == nil && actual != accepted && actual.Version == accepted.Version && actual.Checksum == accepted.Checksum {
-			return writeOwner(path, accepted) // A crash leaves the damaged or the repaired stamp, and the next start accepts both.
+			return writeOwner(path, accepted) // A crash leaves the corrupt or the repaired stamp, and the next start accepts both.
 		}
 	}
 	switch {
@@ -101,7 +101,7 @@ func createOwner(path string, expected Owner) error {
 	}
 	for _, entry := range entries {
 		if name := entry.Name(); isDataName(name) && !isAuthenticatedData(expected.Role, name) {
-			return fmt.Errorf("holds %s but no %s, so it is not a node's data directory", name, ownerFileName)
+			return fmt.Errorf("contains %s but no %s, so it is not a node's data directory", name, ownerFileName)
 		}
 	}
 	// The stamp and the directory's own name are durable before the role writes anything. After a crash, the

@@ -28,16 +28,16 @@ func TestOwnerStampSurvivesFlippedBit(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index := range stamp {
-		damaged := bytes.Clone(stamp)
-		damaged[index] ^= 1 << (index % 8)
-		if err := os.WriteFile(path, damaged, 0o644); err != nil {
+		corrupt := bytes.Clone(stamp)
+		corrupt[index] ^= 1 << (index % 8)
+		if err := os.WriteFile(path, corrupt, 0o644); err != nil {
 			t.Fatal(err)
 		}
 		if err := checkOwner(directory, own); err != nil {
-			t.Fatalf("%q: %v", damaged, err)
+			t.Fatalf("%q: %v", corrupt, err)
 		}
 		if repaired, err := os.ReadFile(path); !bytes.Equal(repaired, stamp) {
-			t.Fatalf("%q became %q, error %v", damaged, repaired, err)
+			t.Fatalf("%q became %q, error %v", corrupt, repaired, err)
 		}
 	}
 }
@@ -61,16 +61,16 @@ func TestDataWithCorruptOwnerStampIsSetAside(t *testing.T) {
 		lock.Close()
 		kept, err := os.ReadFile(filepath.Join(directory, "raft.superseded-1"))
 		if err := errors.Join(err, checkOwner(directory, own)); err != nil || string(kept) != "data" {
-			t.Errorf("%q: the renamed file holds %q, with error %v", stamp, kept, err)
+			t.Errorf("%q: the renamed file contains %q, with error %v", stamp, kept, err)
 		}
 	}
 }
 
 func TestOwnerStampWithOwnChecksumIsRepaired(t *testing.T) {
 	directory, own := t.TempDir(), NewOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, "key")
-	damaged := own
-	damaged.Name = "shard-1-1" // It differs in two bits.
-	if err := errors.Join(checkOwner(directory, damaged), checkOwner(directory, own)); err != nil {
+	corrupt := own
+	corrupt.Name = "shard-1-1" // It differs in two bits.
+	if err := errors.Join(checkOwner(directory, corrupt), checkOwner(directory, own)); err != nil {
 		t.Fatal(err)
 	}
 	if stamp, err := os.ReadFile(filepath.Join(directory, ownerFileName)); !bytes.Contains(stamp, []byte(own.Name)) {
@@ -82,9 +82,9 @@ func TestOwnerStampOfAnEarlierFormatIsMigrated(t *testing.T) {
 	directory, own := t.TempDir(), NewOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, "key")
 	path := filepath.Join(directory, ownerFileName)
 	earlier := testutil.Must(own.withVersion(1).marshalStamp())
-	damaged := bytes.Clone(earlier)
-	damaged[0] ^= 1
-	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, damaged, 0o644), checkOwner(directory, own)))
+	corrupt := bytes.Clone(earlier)
+	corrupt[0] ^= 1
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, corrupt, 0o644), checkOwner(directory, own)))
 	if stamp := testutil.Must(os.ReadFile(path)); !bytes.Equal(stamp, earlier) {
 		t.Fatalf("the stamp is %q after a check, expected %q", stamp, earlier)
 	}
@@ -94,6 +94,6 @@ func TestOwnerStampOfAnEarlierFormatIsMigrated(t *testing.T) {
 	}
 	testutil.RequireNoError(t, writeOwner(directory, own.withVersion(4)))
 	if err := checkOwner(directory, own); err == nil || !strings.Contains(err.Error(), "has format version 4") {
-		t.Errorf("checkOwner returned %v, expected a refusal of version 4", err)
+		t.Errorf("checkOwner returned %v, expected a rejection of version 4", err)
 	}
 }

@@ -133,7 +133,7 @@ func (k *Keys) loadInternalTLS(settings *config.Node) (err error) {
 	}
 	k.InternalRoots = x509.NewCertPool()
 	if !k.InternalRoots.AppendCertsFromPEM(roots) {
-		return fmt.Errorf("%s holds no PEM certificate", files.InternalRoots)
+		return fmt.Errorf("%s contains no PEM certificate", files.InternalRoots)
 	}
 	leaf := k.InternalCertificate.Leaf
 	options := x509.VerifyOptions{Roots: k.InternalRoots, DNSName: settings.Member.GetHost(), CurrentTime: SelectValidationTime(time.Now(), leaf)}

@@ -77,7 +77,7 @@ func (s *Store) computeDigests(cluster *config.Cluster) (map[string]string, erro
 	return digests, nil
 }
 
-// IsPolicyCurrent reports whether the files on the disk still hold the issuance policy that is in effect.
+// IsPolicyCurrent reports whether the files on the disk still contain the issuance policy that is in effect.
 func (s *Store) IsPolicyCurrent() bool {
 	cluster, err := config.LoadCluster(s.Current().Files.Cluster)
 	if err != nil {

@@ -84,7 +84,7 @@ func (s *Store) ReportReloadError(err error) {
 // isReloadable reports whether a change of key takes effect without a restart.
 func (s *Store) isReloadable(key string) bool {
 	switch key {
-	case "perspectives": // It also holds the resolvers of each.
+	case "perspectives": // It also contains the resolvers of each.
 		return s.Initial.Role != config.RolePerspective
 	case "log_level", "storage.safe_to_prune_before", "mirror", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
@@ -102,7 +102,7 @@ func (s *Store) hasSameWALArchive(cluster *config.Cluster) bool {
 	return next == current
 }
 
-// keepServedCertificate gives reloaded the loaded public certificate if its own lacks the host that a frontend serves.
+// keepServedCertificate gives reloaded the loaded public certificate if its own does not name the host that a frontend serves.
 func (s *Store) keepServedCertificate(reloaded *Keys) {
 	if s.Initial.Role != config.RoleFrontend || reloaded.PublicCertificate == nil {
 		return

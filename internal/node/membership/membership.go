@@ -26,7 +26,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// rejectionLifetime is how long the status shows a refused peer, which reconnects several times a second.
+// rejectionLifetime is how long the status shows a rejected peer, which reconnects several times a second.
 const rejectionLifetime = 10 * time.Second
 
 // Hooks are each called on a new goroutine.
@@ -46,12 +46,12 @@ type Authorizer struct {
 	getTime func() time.Time
 
 	mutex sync.Mutex
-	// generations holds, by node name, the highest generation of a verified certificate. With it, a node that has not
-	// reloaded the cluster file refuses a replaced machine as soon as it meets the replacement.
+	// generations contains, by node name, the highest generation of a verified certificate. With it, a node that has not
+	// reloaded the cluster file rejects a replaced machine as soon as it meets the replacement.
 	generations map[string]uint64
-	// rejectionTimes holds, by cause, when this node last refused a peer.
+	// rejectionTimes contains, by cause, when this node last rejected a peer.
 	rejectionTimes map[string]time.Time
-	// exclusions holds, by sequencer replica, why it refused this node. Its next acceptance removes the entry.
+	// exclusions contains, by sequencer replica, why it rejected this node. Its next acceptance removes the entry.
 	exclusions map[string]error
 }
 
@@ -106,7 +106,7 @@ func (a *Authorizer) AuthorizePeer(chain []*x509.Certificate) error {
 	defer a.mutex.Unlock()
 	if err := a.live.Current().Cluster.CheckIdentity(identity, a.generations[identity.Name]); err != nil {
 		if time.Since(a.rejectionTimes[err.Error()]) > rejectionLifetime {
-			a.logger.Warn("refusing a peer", "error", err)
+			a.logger.Warn("rejecting a peer", "error", err)
 			go a.hooks.OnRejection(err)
 		}
 		a.rejectionTimes[err.Error()] = time.Now()
@@ -119,7 +119,7 @@ func (a *Authorizer) AuthorizePeer(chain []*x509.Certificate) error {
 	return nil
 }
 
-// AuthorizeClient also keeps an excluded node from answering, so that replaced replicas form no group of their own.
+// AuthorizeClient also keeps an excluded node from responding, so that replaced replicas form no group of their own.
 func (a *Authorizer) AuthorizeClient(chain []*x509.Certificate) error {
 	if err := a.AuthorizePeer(chain); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (a *Authorizer) AuthorizeClient(chain []*x509.Certificate) error {
 	return a.CheckOwnMembership()
 }
 
-// NewPeerHooks returns the hooks of a connection to member. Only a sequencer replica can exclude this node: it holds
+// NewPeerHooks returns the hooks of a connection to member. Only a sequencer replica can exclude this node: it has
 // the CA key anyway, whereas a compromised node of another role must not be able to stop the others.
 func (a *Authorizer) NewPeerHooks(member config.Member) rpc.PeerHooks {
 	hooks := rpc.PeerHooks{Authorize: func(chain []*x509.Certificate) error {
@@ -157,15 +157,15 @@ func (a *Authorizer) RecordExclusion(replicaName string, cause error) {
 	a.exclusions[replicaName] = cause
 }
 
-// ClearExclusions forgets the refusals of an earlier certificate, which a dead replica would never withdraw.
+// ClearExclusions forgets the rejections of an earlier certificate, which a dead replica would never withdraw.
 func (a *Authorizer) ClearExclusions() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clear(a.exclusions)
 }
 
-// CheckOwnMembership returns an error while a sequencer replica refuses this node. It is no rpc.NotMemberError, which
-// would tell a client that it is the one refused.
+// CheckOwnMembership returns an error while a sequencer replica rejects this node. It is no rpc.NotMemberError, which
+// would tell a client that it is the one rejected.
 func (a *Authorizer) CheckOwnMembership() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -185,7 +185,7 @@ func (a *Authorizer) ApplyStatus(status *nodeapi.RoleStatus) {
 	defer a.mutex.Unlock()
 	for _, cause := range slices.Sorted(maps.Keys(a.rejectionTimes)) {
 		if time.Since(a.rejectionTimes[cause]) <= rejectionLifetime {
-			status.Warnings = append(slices.Clip(status.Warnings), "refuses a running node: "+cause)
+			status.Warnings = append(slices.Clip(status.Warnings), "rejects a running node: "+cause)
 		}
 	}
 }

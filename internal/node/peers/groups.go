@@ -24,16 +24,16 @@ func NewGroups(network *Network, loop eventloop.Loop) *Groups {
 	return &Groups{network: network, loop: loop}
 }
 
-// NewCaller returns a caller for the leader of members, or for any one of them that answers.
+// NewCaller returns a caller for the leader of members, or for any one of them that responds.
 func (g *Groups) NewCaller(members []config.Member) *rpc.GroupCaller {
 	return rpc.NewGroupCaller(g.loop, g.network.GetCallers(members))
 }
 
-// SequencerCallers holds a node's one caller for the leader of each CA's sequencer. Each slice is indexed by CA, and has
+// SequencerCallers contains a node's one caller for the leader of each CA's sequencer. Each slice is indexed by CA, and has
 // nil for a CA that is not active.
 type SequencerCallers struct {
 	All []rpc.Caller
-	// Others lacks the node's own CA.
+	// Others omits the node's own CA.
 	Others []rpc.Caller
 }
 

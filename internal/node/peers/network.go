@@ -104,7 +104,7 @@ func (n *Network) GetRaftPeers(cluster *config.Cluster, forAppends bool) map[uin
 	return peers
 }
 
-// UpdateAddresses also closes the clients of the nodes that cluster lacks.
+// UpdateAddresses also closes the clients of the nodes that are missing from cluster.
 func (n *Network) UpdateAddresses(cluster *config.Cluster) {
 	addresses := make(map[string]string)
 	for _, member := range cluster.ListMembers() {

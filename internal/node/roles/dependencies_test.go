@@ -39,7 +39,7 @@ func createFrontendEnvironment(t *testing.T) *Environment {
 	}
 }
 
-// The other frontend answers only with its status, as one of the first release, which relays nothing.
+// The other frontend responds only with its status, as one of the first release, which relays nothing.
 func TestFrontendWithoutReadersOrARelayYieldsToAnother(t *testing.T) {
 	e := createFrontendEnvironment(t)
 	var isOtherReady bool
@@ -114,7 +114,7 @@ func TestStatusNamesTheFaultOfAResolver(t *testing.T) {
 		}
 	}
 	working, withoutDNSSEC := startResolver(t, respondWithADBit(true)), startResolver(t, respondWithADBit(false))
-	cutOff, silent := startResolver(t, respondWithoutUpstream), startResolver(t, func(dns.ResponseWriter, *dns.Msg) {})
+	cutOff, unresponsive := startResolver(t, respondWithoutUpstream), startResolver(t, func(dns.ResponseWriter, *dns.Msg) {})
 	e := createFrontendEnvironment(t)
 	e.Config.Role = config.RolePerspective // Its status depends only on the resolvers.
 	for _, test := range []struct {
@@ -123,8 +123,8 @@ func TestStatusNamesTheFaultOfAResolver(t *testing.T) {
 	}{
 		{[]string{cutOff}, nil, "no DNS resolver reaches the root name servers (" + cutOff + ")", ""},
 		{[]string{cutOff}, []string{"test"}, "", "the DNS resolver at " + cutOff + " does not reach the root name servers"},
-		{[]string{silent}, []string{"test"}, "no DNS resolver responds (" + silent + ")", ""},
-		{[]string{working, silent}, nil, "", "no response from the DNS resolver at " + silent},
+		{[]string{unresponsive}, []string{"test"}, "no DNS resolver responds (" + unresponsive + ")", ""},
+		{[]string{working, unresponsive}, nil, "", "no response from the DNS resolver at " + unresponsive},
 		{[]string{working, withoutDNSSEC}, nil, "", "the DNS resolver at " + withoutDNSSEC + " is not used until it validates DNSSEC"},
 	} {
 		e.Config.Cluster.Policy.AllowedSuffixes = test.allowedSuffixes

@@ -70,7 +70,7 @@ func (e *Environment) startFrontend() (*Role, error) {
 }
 
 // waitForClock returns once the peers have judged the clock, or after a timeout. Until then the clients of a starting
-// frontend wait in the listen queue, which takes less time than a refusal and its Retry-After.
+// frontend wait in the listen queue, which takes less time than a rejection and its Retry-After.
 func waitForClock(loop eventloop.Clock) {
 	const timeout, pollInterval = 3 * time.Second, 2 * time.Millisecond
 	for startTime := time.Now(); errors.Is(loop.CheckClock(), clock.ErrUnconfirmed) && time.Since(startTime) < timeout; {
@@ -90,7 +90,7 @@ func (e *Environment) newFrontendRole(server *frontend.Frontend, public *httpsse
 			}
 			warnings, isIsolated := server.InspectShards()
 			if isIsolated {
-				return nodeapi.RoleStatus{Reason: "no shard and no other frontend answers"}
+				return nodeapi.RoleStatus{Reason: "no shard and no other frontend responds"}
 			}
 			status := dependencies.getStatus()
 			status.Warnings = slices.Concat(status.Warnings, warnings)
@@ -98,7 +98,7 @@ func (e *Environment) newFrontendRole(server *frontend.Frontend, public *httpsse
 				status.Fault = err.Error()
 			}
 			if err := server.CheckBlockedKeys(); err != nil {
-				status.Outage = "refusing signed requests other than downloads: " + err.Error()
+				status.Outage = "rejecting signed requests other than downloads: " + err.Error()
 				if dependencies.isMissingOnlyReaders.Load() {
 					status.Ready, status.Reason = false, status.Outage
 				}
@@ -173,7 +173,7 @@ func (e *Environment) listFrontendCAs(cluster *config.Cluster, policy *verify.Po
 		if listed.State == config.CAActive {
 			trusted, readers := policy.FindCA(ca.ID), listed.ListReaders()
 			if trusted == nil { // Its retirement awaits a restart.
-				return nil, fmt.Errorf("files.trust lacks CA %v, which is still active; restart the node", ca.ID)
+				return nil, fmt.Errorf("files.trust does not contain CA %v, which is still active; restart the node", ca.ID)
 			}
 			first := (e.Config.Member.Number - 1) % len(readers) // Each frontend prefers another reader.
 			readers = slices.Concat(readers[first:], readers[:first])

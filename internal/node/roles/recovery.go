@@ -65,7 +65,7 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 		}
 		effects = []string{
 			fmt.Sprintf("This replica does not serve: %s.", strings.TrimSuffix(cmp.Or(status.Reason, "no leader confirms that the group serves"), ", so "+raftgroup.OverrideAdvice)),
-			"Its group continues from the WAL archive and the replicas that respond. Acknowledged writes that they lack are lost. Make sure that all other replicas are stopped.",
+			"Its group continues from the WAL archive and the replicas that respond. Acknowledged writes that they do not have are lost. Make sure that all other replicas are stopped.",
 		}
 	}
 	if request.UntilIndex != 0 && isServing {
@@ -83,7 +83,7 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 	return effects, !isServing, nil
 }
 
-// runRecovery repeats the plan first, so that a refusal changes nothing.
+// runRecovery repeats the plan first, so that a rejection changes nothing.
 func (r *recovery) runRecovery(ctx context.Context, request *nodeapi.RecoveryRequest) (results []string, err error) {
 	if !r.mutex.TryLock() {
 		return nil, errors.New("another recovery is in progress on this node")

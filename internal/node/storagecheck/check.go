@@ -42,7 +42,7 @@ type checker struct {
 }
 
 // Run verifies the data directory of the stopped node that the file at configPath describes, and changes
-// nothing. Damage is in the report; an error means that the check did not run.
+// nothing. Corruption is in the report; an error means that the check did not run.
 func Run(ctx context.Context, configPath string, reportProgress ProgressFunc) (*Report, error) {
 	report := &Report{}
 	return report, offline.Run(configPath, false, func(node *offline.Node) error {
@@ -83,7 +83,7 @@ func (c *checker) checkDirectory(ctx context.Context) error {
 }
 
 // checkState verifies the files in which the node records what it has confirmed, and returns what its logs must
-// therefore hold, in the order of ListStoredLogs. hasRecord is false if the role has such files and all are absent.
+// therefore contain, in the order of ListStoredLogs. hasRecord is false if the role has such files and all are absent.
 func (c *checker) checkState() (targets []logstore.Target, hasRecord bool) {
 	var err error
 	switch c.node.Config.Role {
@@ -133,11 +133,11 @@ func (c *checker) checkTiles(ctx context.Context, log stores.StoredLog, target *
 	}
 	defer store.Close()
 	logReport := LogReport{Origin: log.Origin, MinimumIndex: store.MinimumIndex(), Size: store.Size()}
-	damaged, err := store.Check(ctx, func(entryCount uint64) { c.reportProgress(logReport, entryCount) })
-	if len(damaged) > 0 && err == nil { // The node may have pruned its archive since this backup.
+	corrupt, err := store.Check(ctx, func(entryCount uint64) { c.reportProgress(logReport, entryCount) })
+	if len(corrupt) > 0 && err == nil { // The node may have pruned its archive since this backup.
 		logReport.MinimumIndex, err = store.FindArchivedMinimum()
 	}
-	for _, segment := range damaged {
+	for _, segment := range corrupt {
 		if segment.Number*store.SegmentSize() >= logReport.MinimumIndex || store.Repairer.HasSegmentFile(segment.Number) {
 			c.report.addProblem(log.Directory, segment)
 		}
@@ -171,7 +171,7 @@ func (c *checker) isMissingUnexpiredBatches(log stores.StoredLog, store *tilesto
 		return false
 	}
 	entries, err := store.ReadEntries(start-1, start)
-	if err != nil { // The entry is pruned, or its damage is reported.
+	if err != nil { // The entry is pruned, or its corruption is reported.
 		return false
 	}
 	notAfter, _, err := mtc.SummarizeEntry(entries[0])

@@ -16,7 +16,7 @@ type Report struct {
 	Problems        []string         `json:"problems"`
 }
 
-// LogReport describes one log of a node. Root is zero if damage prevents computing it.
+// LogReport describes one log of a node. Root is zero if corruption prevents computing it.
 type LogReport struct {
 	Origin       string   `json:"origin"`
 	MinimumIndex uint64   `json:"minimum_index"`

@@ -16,7 +16,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Constants of PKCS #11, versions 3.0 and 3.2, which the library lacks.
+// Constants of PKCS #11, versions 3.0 and 3.2, which the library does not define.
 const (
 	attributeParameterSet = 0x61d // CKA_PARAMETER_SET
 	attributeSeed         = 0x637 // CKA_SEED

@@ -96,7 +96,7 @@ func readPIN(path string) (string, error) {
 	text, err := inputfile.DecodeText(content)
 	pin := strings.TrimSpace(string(text))
 	if err != nil || pin == "" || strings.Contains(pin, "\n") {
-		return "", fmt.Errorf("%s does not hold a PIN as one line of text", path)
+		return "", fmt.Errorf("%s does not contain a PIN as one line of text", path)
 	}
 	return pin, nil
 }

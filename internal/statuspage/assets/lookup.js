@@ -9,8 +9,8 @@ const severities = { valid: "good", expired: "warning", unknown: "warning", revo
 const maxSerialLength = 60;
 const [form, query, output] = ["lookup", "query", "result"].map((id) => document.getElementById(id));
 
-function createVerdict(severity, state, detail) {
-  return createElement("p", { class: "verdict" }, createBadge(severity, capitalizeText(state)), capitalizeText(detail));
+function createSummary(severity, state, detail) {
+  return createElement("p", { class: "result-summary" }, createBadge(severity, capitalizeText(state)), capitalizeText(detail));
 }
 
 function createFields({ ca_id: caID, serial, log, index, entry = {} }) {
@@ -56,7 +56,7 @@ function drawProofs() {
 
 function showResult(result) {
   const detail = `${result.detail} (as of ${formatClock(result.time)})`;
-  output.replaceChildren(createVerdict(severities[result.state] ?? "neutral", result.state, detail), createFields(result));
+  output.replaceChildren(createSummary(severities[result.state] ?? "neutral", result.state, detail), createFields(result));
   shownProofs = result.proofs;
   if (shownProofs.length === 0) return;
   output.append(createElement("div", { class: "proofs" }, ...shownProofs.map(createProofFigure)), createLegend());
@@ -90,7 +90,7 @@ form.addEventListener("submit", async (event) => {
     const result = await fetchJSON(`api/lookup${location.search}`, { method: "POST", body: query.value });
     if (submitted === generation) showResult(result);
   } catch (error) {
-    if (submitted === generation) output.replaceChildren(createVerdict("bad", "error", error.message));
+    if (submitted === generation) output.replaceChildren(createSummary("bad", "error", error.message));
   }
   if (submitted !== generation) return;
   form.ariaBusy = false;

@@ -43,7 +43,7 @@ func startServer(t *testing.T, handle dns.HandlerFunc) (address string) {
 	return conn.LocalAddr().String()
 }
 
-// reserveClosedPort returns a UDP address that this test holds, and where queries are refused.
+// reserveClosedPort returns a UDP address that this test reserves, and where queries are refused.
 func reserveClosedPort(t *testing.T) string {
 	t.Helper()
 	peer, err := net.ResolveUDPAddr("udp", startServer(t, nil))
@@ -126,8 +126,8 @@ func TestLateResponseToTheFirstQueryIsAccepted(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
-	silent := startServer(t, func(dns.ResponseWriter, *dns.Msg) {})
-	client := newClient(t, time.Minute, reserveClosedPort(t), silent, reserveClosedPort(t), startServer(t, respondToQuery))
+	unresponsive := startServer(t, func(dns.ResponseWriter, *dns.Msg) {})
+	client := newClient(t, time.Minute, reserveClosedPort(t), unresponsive, reserveClosedPort(t), startServer(t, respondToQuery))
 	var group sync.WaitGroup
 	for range 16 { // Each batch starts at a random server.
 		lookup := client.Start(testQuestion)
@@ -142,15 +142,15 @@ func TestFailover(t *testing.T) {
 }
 
 func TestErrors(t *testing.T) {
-	silent := startServer(t, func(dns.ResponseWriter, *dns.Msg) {})
-	closed := newClient(t, time.Hour, silent)
+	unresponsive := startServer(t, func(dns.ResponseWriter, *dns.Msg) {})
+	closed := newClient(t, time.Hour, unresponsive)
 	interrupted := closed.Start(testQuestion)
 	closed.Close()
 	for name, test := range map[string]struct {
 		lookup   *Lookup
 		expected error
 	}{
-		"no response":  {newClient(t, 50*time.Millisecond, silent).Start(testQuestion), ErrTimeout},
+		"no response":  {newClient(t, 50*time.Millisecond, unresponsive).Start(testQuestion), ErrTimeout},
 		"no resolver":  {newClient(t, time.Hour, reserveClosedPort(t), reserveClosedPort(t)).Start(testQuestion), ErrUnavailable},
 		"during Close": {interrupted, ErrUnavailable},
 		"after Close":  {closed.Start(Question{Name: "b.test", Type: TypeA}), ErrUnavailable},
@@ -185,7 +185,7 @@ func TestLookupNeverJoinsASentQuery(t *testing.T) {
 	checkLookup(t, client)
 }
 
-func TestConcurrentLookupsGetTheirOwnResponses(t *testing.T) {
+func TestConcurrentLookupsGetTheirOwnAnswers(t *testing.T) {
 	server, err := testdns.Start(testdns.Config{ResolveAddress: func(name []byte) netip.Addr {
 		address, _ := netip.ParseAddr(strings.TrimSuffix(string(name), ".test"))
 		return address
@@ -238,7 +238,7 @@ func FuzzParseResponse(f *testing.F) {
 }
 
 // A server that does not recurse says nothing about the name, so its referral must not pass for "no CAA records".
-func TestReferralIsNotAnEmptyResponse(t *testing.T) {
+func TestReferralIsNotAnEmptyAnswer(t *testing.T) {
 	const nameServer, zoneStart = "test. NS ns.test.", "test. SOA ns.test. admin.test. 1 1 1 1 1"
 	for _, test := range []struct {
 		header    dns.MsgHdr

@@ -9,7 +9,7 @@ import (
 
 // control is a query for a random name that directly follows a retransmission of a batch, on the same socket.
 //
-// A resolver whose queue is full drops a query without a response, which looks like a domain whose name servers are silent.
+// A resolver whose queue is full drops a query without a response, which looks like a domain whose name servers are unresponsive.
 // Its queue may drain between two bursts, and each of its threads has its own, so the monitor's probes can pass meanwhile.
 // A control reaches the same queue in the same state. If the resolver responds to it, with any response code, it has also
 // accepted the queries before it. No subscriber can influence that response, except by a real overload.

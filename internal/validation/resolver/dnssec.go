@@ -21,7 +21,7 @@ func newRootQuestion() Question { return Question{Type: dnsmessage.TypeSOA} }
 
 // RequireDNSSEC checks the resolvers before it returns, and then periodically until Close. The root
 // zone is signed, so a resolver gets lookups only while it answers for that zone with the AD bit. With
-// allowIsolated, so does one that responds but cannot answer for the root, unless its last answer lacked the bit.
+// allowIsolated, so does one that responds but cannot answer for the root, unless its last answer omitted the bit.
 func (c *Client) RequireDNSSEC(allowIsolated bool, logger *slog.Logger) {
 	for _, m := range c.monitors {
 		m.mutex.Lock()

@@ -55,7 +55,7 @@ func TestResolverThatDoesNotValidateIsNotUsed(t *testing.T) {
 	}
 }
 
-func TestResolverIsExcludedWhileItsRootResponsesFail(t *testing.T) {
+func TestResolverIsExcludedWhileItsRootAnswersFail(t *testing.T) {
 	var rootCode atomic.Int32
 	server := startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
 		reply := makeReply(query, "192.0.2.1")

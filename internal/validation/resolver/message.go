@@ -46,10 +46,10 @@ type Question struct {
 	Type dnsmessage.Type
 }
 
-// Answer holds the records of the question's type, at the end of any chain of aliases.
+// Answer contains the records of the question's type, at the end of any chain of aliases.
 type Answer struct {
 	Addresses []netip.Addr
-	// Texts holds one element per TXT record, the concatenation of its strings.
+	// Texts contains one element per TXT record, the concatenation of its strings.
 	Texts []string
 	CAA   []CAA
 	// NameError is true for NXDOMAIN.
@@ -99,7 +99,7 @@ func appendName(buffer []byte, name string) []byte {
 	return append(buffer, 0)
 }
 
-// checkName applies the size limits of RFC 1035, Section 2.3.4. It refuses the characters that package dns escapes,
+// checkName applies the size limits of RFC 1035, Section 2.3.4. It rejects the characters that package dns escapes,
 // because parseResponse would match no response.
 func checkName(name string) error {
 	if len(name) > maxNameSize {

@@ -52,8 +52,8 @@ type monitor struct {
 // health is what the probes of one resolver have shown.
 type health struct {
 	state State
-	// hasRootResponse is set once the resolver has answered for the root zone, and hasRecursed once it has for a random name.
-	hasRootResponse, hasRecursed bool
+	// hasRootAnswer is set once the resolver has answered for the root zone, and hasRecursed once it has for a random name.
+	hasRootAnswer, hasRecursed bool
 	// isPublic is set by RequireDNSSEC without allowIsolated, and refusesProbes if the latest probe had a random name refused.
 	isPublic, refusesProbes bool
 	// omitsADBit is set if the latest answer for the root zone was not authenticated.
@@ -71,8 +71,8 @@ type health struct {
 
 // probeResult describes the responses to one probe.
 type probeResult struct {
-	hasResponse, isRejected bool
-	responseCount           int // of the random names
+	hasResponse, isRefused bool
+	answerCount            int // of the random names
 }
 
 // StartProbes probes every resolver until Close.
@@ -86,7 +86,7 @@ func (c *Client) StartProbes() {
 // runFirstRecursion waits longer than a probe for one random name. A resolver with a cold cache can miss the first probe, and
 // the later ones through overload. It would then count as isolated, and its timeouts as the sites' failures.
 func (m *monitor) runFirstRecursion() {
-	if m.runProbe(1, firstRecursionTimeout).responseCount > 0 {
+	if m.runProbe(1, firstRecursionTimeout).answerCount > 0 {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.hasRecursed = true
@@ -124,8 +124,8 @@ func (m *monitor) updateHealth() {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.refusesProbes = m.classify(result), result.isRejected
-	m.isInOutage = m.state == Unresponsive || isConfirmation && m.mustRecurse() && 2*result.responseCount < confirmationNameCount
+	m.state, m.refusesProbes = m.classify(result), result.isRefused
+	m.isInOutage = m.state == Unresponsive || isConfirmation && m.mustRecurse() && 2*result.answerCount < confirmationNameCount
 	if m.isInOutage {
 		m.lastOutage = time.Now()
 	}
@@ -138,7 +138,7 @@ func (m *monitor) updateHealth() {
 	if m.state == NoRecursion && m.mustRecurse() {
 		m.lastUplinkLoss = time.Now()
 	}
-	m.hasRecursed = m.hasRecursed || result.responseCount > 0
+	m.hasRecursed = m.hasRecursed || result.answerCount > 0
 }
 
 // mustRecurse reports whether a random name without an answer is a fault. Otherwise the resolver may be isolated, or filter such names.
@@ -152,7 +152,7 @@ func (h health) classify(result probeResult) State {
 	switch {
 	case !result.hasResponse:
 		return Unresponsive
-	case result.responseCount == 0 && (h.hasRecursed || h.hasRootResponse && !result.isRejected):
+	case result.answerCount == 0 && (h.hasRecursed || h.hasRootAnswer && !result.isRefused):
 		return NoRecursion
 	default:
 		return Working
@@ -169,9 +169,9 @@ func (m *monitor) runProbe(nameCount int, timeout time.Duration) (result probeRe
 	result.hasResponse = slices.ContainsFunc(lookups, hasResponse)
 	for _, random := range lookups[len(lookups)-nameCount:] {
 		if random.err == nil {
-			result.responseCount++
+			result.answerCount++
 		}
-		result.isRejected = result.isRejected || errors.Is(random.err, ErrRefused)
+		result.isRefused = result.isRefused || errors.Is(random.err, ErrRefused)
 	}
 	return result
 }
@@ -188,7 +188,7 @@ func (m *monitor) recordRootResult(root *Lookup) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if root.err == nil {
-		m.hasRootResponse, m.omitsADBit = true, !root.answer.Authenticated
+		m.hasRootAnswer, m.omitsADBit = true, !root.answer.Authenticated
 	}
 }
 

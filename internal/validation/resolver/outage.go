@@ -58,14 +58,14 @@ func (c *Client) FindOutage(ctx context.Context, name string, lookupErr error, s
 		}
 	}
 	hasNoFailedKey := func(h health) bool {
-		return !h.hasRootResponse || h.omitsADBit || h.lastUplinkLoss.Before(since.Add(-failedKeyTTL))
+		return !h.hasRootAnswer || h.omitsADBit || h.lastUplinkLoss.Before(since.Add(-failedKeyTTL))
 	}
 	switch {
 	case len(working) == 0:
 		return errOutage
 	case errors.Is(lookupErr, errServerFailure) && !slices.ContainsFunc(working, hasNoFailedKey):
 		return errFailedKey
-	case slices.ContainsFunc(working, func(h health) bool { return !h.hasRootResponse }):
+	case slices.ContainsFunc(working, func(h health) bool { return !h.hasRootAnswer }):
 		return nil // On an isolated network, a top-level domain need not resolve.
 	}
 	// No subscriber controls a top-level domain, and deploy/unbound.conf does not cache that it has no CAA records.

@@ -36,7 +36,7 @@ func parseResponse(message []byte, id uint16, question Question) (Answer, error)
 	if err != nil || !header.Response || header.ID != id || binary.BigEndian.Uint16(message[questionCountOffset:]) != 1 {
 		return Answer{}, errUnrelated
 	}
-	// dnsmessage refuses valid names: a label with a dot (RFC 2181, Section 11), or over 10 compression pointers.
+	// dnsmessage rejects valid names: a label with a dot (RFC 2181, Section 11), or over 10 compression pointers.
 	name, nameEnd, err := dns.UnpackDomainName(message, headerSize)
 	questionEnd := nameEnd + 4 // QTYPE and QCLASS
 	if err != nil || questionEnd > len(message) || !strings.EqualFold(name, question.Name+".") ||

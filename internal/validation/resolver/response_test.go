@@ -82,7 +82,7 @@ func TestNameWithManyCompressionPointers(t *testing.T) {
 }
 
 // The lower 4 bits of BADVERS are those of NOERROR (RFC 6891, Section 6.1.3).
-func TestExtendedResponseCodeIsNotAnEmptyResponse(t *testing.T) {
+func TestExtendedResponseCodeIsNotAnEmptyAnswer(t *testing.T) {
 	for _, version := range []uint8{0, 1} {
 		reply := new(dns.Msg).SetRcode(new(dns.Msg).SetQuestion("a.test.", dns.TypeCAA), dns.RcodeBadVers).SetEdns0(maxUDPSize, false)
 		reply.IsEdns0().SetVersion(version)
@@ -92,7 +92,7 @@ func TestExtendedResponseCodeIsNotAnEmptyResponse(t *testing.T) {
 	}
 }
 
-func TestPartialResponseIsNotAnEmptyResponse(t *testing.T) {
+func TestPartialResponseIsNotAnEmptyAnswer(t *testing.T) {
 	reply := new(dns.Msg).SetReply(new(dns.Msg).SetQuestion("a.test.", dns.TypeCAA)).SetEdns0(maxUDPSize, false)
 	reply.Ns = []dns.RR{testutil.Must(dns.NewRR("test. NS ns.test."))}
 	message := testutil.Must(reply.Pack())

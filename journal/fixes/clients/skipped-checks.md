@@ -13,4 +13,4 @@ refused CRLs (`TestVerifyReportsTheFormOfACoveredCertificate`, `TestInspectPrint
 
 The cost is that text around PEM blocks can no longer contain `-----END `.
 
-**Tests.** `TestRequestedCheckIsNeverSkipped`, `TestBlockWithADamagedFirstLineIsNotSkipped`.
+**Tests.** `TestRequestedCheckIsNeverSkipped`, `TestBlockWithACorruptFirstLineIsNotSkipped`.

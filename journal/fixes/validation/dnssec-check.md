@@ -11,5 +11,5 @@ Found by an independent test of the operator's tools, and by a review of librari
 - **Rejected.** Trusting a private resolver that serves an unsigned root with the AA bit. A local copy of the public root looks the same.
 - **Cost.** One failed check (2 s, three transmissions) excludes a public CA's resolver, so it is then checked every second. A private
   network with its own unsigned root must sign it, or refuse queries for it.
-- **Tests.** `TestOnlyAnUnboundThatValidatesTheRootIsUsable`, `TestResolverIsExcludedWhileItsRootResponsesFail`,
+- **Tests.** `TestOnlyAnUnboundThatValidatesTheRootIsUsable`, `TestResolverIsExcludedWhileItsRootAnswersFail`,
   `TestResolverThatWasDownIsCheckedBeforeUse`. `TestDeploymentPage` passed only through this bug; its resolvers now validate a signed root.
