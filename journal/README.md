@@ -137,6 +137,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The audit trail on the write buffer and the WAL archive](audit-trail-port.md)
 - [The audit trail with several CAs, incidents and repeatable requests](audit-trail-review.md)
 - [Incidents: sets of serial numbers](incidents.md)
+- [The layout of the node](node-layout.md)
 
 ## Clients
 
