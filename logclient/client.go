@@ -256,7 +256,7 @@ func readStatusError(response *http.Response) error {
 		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrUnavailable, message)
 	case http.StatusGone:
 		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrPruned, message)
-	case http.StatusNotFound, http.StatusForbidden: // object stores answer 403 for a missing key
+	case http.StatusNotFound, http.StatusForbidden: // object stores return 403 for a missing key
 		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrNotFound, message)
 	}
 	return fmt.Errorf("GET %s: %s", response.Request.URL, message)

@@ -50,7 +50,7 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 	subtrees := u.listSubtrees(landmarks)
 
 	// Copy the hashes that the previous snapshot has, and fetch those from the
-	// first landmark that it lacks.
+	// first landmark that it is missing.
 	previousHashes := make(map[mtc.Subtree]mtc.Hash, len(u.previous.subtrees))
 	for _, subtree := range u.previous.subtrees {
 		previousHashes[subtree.Subtree()] = subtree.Hash
@@ -80,7 +80,7 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 }
 
 // appendPreviousLandmarks returns landmarks followed by the later ones of the previous snapshot, which the list
-// of a cache or a lagging reader lacks.
+// of a cache or a lagging reader is missing.
 func (u *logUpdate) appendPreviousLandmarks(landmarks []mtc.Landmark) []mtc.Landmark {
 	extended, servedCount := slices.Clone(landmarks), len(landmarks)
 	for _, old := range u.previous.subtrees {

@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	// maxRejectionTime is how long a client waits for a server that answers nothing but 429.
+	// maxRejectionTime is how long a client waits for a server that returns nothing but 429.
 	maxRejectionTime = 2 * time.Minute
 	// maxRetryAfter keeps one response from silencing a monitor for good.
 	maxRetryAfter = time.Hour
-	// Without a later Retry-After, the delay is the time since the first refusal, within these bounds.
+	// Without a later Retry-After, the delay is the time since the first rejection, within these bounds.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 5 * time.Second
 )
 
-// ErrRateLimited reports that a server has answered only with status 429 for
+// ErrRateLimited reports that a server has responded only with status 429 for
 // two minutes, or asks for a longer delay. Shorter limits only slow a Client.
 var ErrRateLimited = errors.New("rate limited")
 
@@ -66,7 +66,7 @@ type backoff struct {
 	delayedCount   int       // requests that hold turn or wait for it
 	resumeTime     time.Time // no request is sent before it
 	rejectionStart time.Time // of the current series of 429 responses; zero after any other response
-	refusal        error     // the last of that series
+	rejection      error     // the last of that series
 }
 
 func newBackoff() *backoff { return &backoff{turn: make(chan struct{}, 1)} }
@@ -114,7 +114,7 @@ func (b *backoff) recordResult(err error) (isRejected bool) {
 	now, delay := time.Now(), time.Duration(0)
 	switch {
 	case isRejected:
-		b.rejectionStart, b.refusal = cmp.Or(b.rejectionStart, now), err
+		b.rejectionStart, b.rejection = cmp.Or(b.rejectionStart, now), err
 		delay = max(min(retry.delay, maxRetryAfter), min(now.Sub(b.rejectionStart), maxRetryDelay), minRetryDelay)
 	case hasDelay:
 		delay = min(retry.delay, maxRetryDelay)
@@ -132,14 +132,14 @@ func (b *backoff) recordResult(err error) (isRejected bool) {
 func (b *backoff) waitForResume(ctx context.Context) error {
 	for {
 		b.mutex.Lock()
-		delay, refusal := time.Until(b.resumeTime), b.refusal
+		delay, rejection := time.Until(b.resumeTime), b.rejection
 		hasExpired := delay > maxRejectionTime || !b.rejectionStart.IsZero() && b.resumeTime.Sub(b.rejectionStart) > maxRejectionTime
 		b.mutex.Unlock()
 		switch {
 		case delay <= 0:
 			return nil
 		case hasExpired:
-			return fmt.Errorf("%w for another %v: %w", ErrRateLimited, delay.Round(time.Second), refusal)
+			return fmt.Errorf("%w for another %v: %w", ErrRateLimited, delay.Round(time.Second), rejection)
 		}
 		if err := timeutil.Sleep(ctx, delay); err != nil {
 			return err

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// scriptedServer answers with its statuses in turn, and then always with the last.
+// scriptedServer responds with its statuses in turn, and then always with the last.
 type scriptedServer struct {
 	statuses     []int
 	retryAfter   string

@@ -25,7 +25,7 @@ var (
 	ErrBehind = errors.New("the server is behind the previous snapshot")
 )
 
-// SnapshotOptions holds the parameters of UpdateSnapshot.
+// SnapshotOptions contains the parameters of UpdateSnapshot.
 type SnapshotOptions struct {
 	// Time determines which landmarks are active, and the age of the revocation list. Zero means now, but then
 	// a landmark also counts as active until the time of that list, in case the local clock is ahead.
@@ -43,7 +43,7 @@ type SnapshotOptions struct {
 	// previous snapshot. That needs a checkpoint that extends the previous one, and either a larger size or a later
 	// revocation list; otherwise the update fails.
 	OnChangedLandmarks func(logNumber uint16, err error)
-	// OnPrunedCheckpoint, if not nil, is called when the server lacks the tiles that link a log's checkpoint to the previous
+	// OnPrunedCheckpoint, if not nil, is called when the server is missing the tiles that link a log's checkpoint to the previous
 	// one, whose landmarks expired so long ago that the tiles may be pruned. The log is then read as for a new snapshot.
 	OnPrunedCheckpoint func(logNumber uint16, err error)
 	// OnUnusedReserve, if not nil, receives the reason why a reserve CA is left out.
@@ -115,7 +115,7 @@ func splitSnapshot(snapshot *verify.Snapshot, now time.Time) map[uint16]logSnaps
 }
 
 // updateLogs updates the client's log and, if its URL ends in a log number, all others up to the first unused number.
-// A failure is only a warning once a later log has answered: a closed log may never satisfy the client again,
+// A failure is only a warning once a later log has responded: a closed log may never satisfy the client again,
 // and must not withhold later landmarks and revocations.
 func (u *snapshotUpdate) updateLogs(ctx context.Context, client *Client) error {
 	if client.LogNumber() == 0 {
@@ -227,7 +227,7 @@ func (u *snapshotUpdate) joinSnapshot(previous *verify.Snapshot, list *verify.Re
 	return snapshot
 }
 
-// listKeptRanges returns the ranges of previous that hold even if the CA omits them.
+// listKeptRanges returns the ranges of previous that apply even if the CA omits them.
 // Revocation is permanent, so a range stays until its entries have expired. The ranges
 // of a snapshot without a revocation list were not signed: they are cut at the size
 // that it verified, so that a forged one cannot revoke all later certificates.

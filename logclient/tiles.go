@@ -17,13 +17,13 @@ const (
 	tileRetryDelay   = 20 * time.Millisecond
 )
 
-// tileSet is an mtc.HashReader over some tiles of a tree. It must hold every tile that is read.
+// tileSet is an mtc.HashReader over some tiles of a tree. It must contain every tile that is read.
 type tileSet struct {
 	treeSize uint64
 	hashes   map[mtc.Tile][]mtc.Hash
 }
 
-// getTile returns the tile that holds a node of the tree.
+// getTile returns the tile that contains a node of the tree.
 func (s tileSet) getTile(level int, index uint64) (mtc.Tile, error) {
 	if index >= s.treeSize>>level {
 		return mtc.Tile{}, fmt.Errorf("node %d of level %d is outside the tree of size %d", index, level, s.treeSize)

@@ -26,7 +26,7 @@ type Tree struct {
 	checkpoint mtc.Checkpoint
 
 	mutex sync.Mutex // held while tiles are loaded, so that each is fetched once
-	// tiles is authenticated. If it is not empty, it holds every partial tile,
+	// tiles is authenticated. If it is not empty, it contains every partial tile,
 	// and the parent of each full tile in it.
 	tiles tileSet
 }

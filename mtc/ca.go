@@ -35,7 +35,7 @@ var (
 	}
 )
 
-// CA holds the contents of a CA certificate (Section 5.5).
+// CA is the contents of a CA certificate (Section 5.5).
 type CA struct {
 	ID                  TrustAnchorID
 	PublicKey           crypto.PublicKey
@@ -141,7 +141,7 @@ func ParseCACertificate(der []byte) (*CA, error) {
 		return nil, err
 	}
 	if !certificate.IsCA || certificate.KeyUsage&x509.KeyUsageCertSign == 0 {
-		return nil, errors.New("not a CA certificate: basicConstraints lacks cA or keyUsage lacks keyCertSign")
+		return nil, errors.New("not a CA certificate: basicConstraints is missing cA or keyUsage is missing keyCertSign")
 	}
 	if !slices.EqualFunc(certificate.UnhandledCriticalExtensions, []asn1.ObjectIdentifier{oidMTCAuthority}, asn1.ObjectIdentifier.Equal) {
 		return nil, fmt.Errorf("CA certificate has the nonstandard critical extensions %v, expected only the Merkle Tree CA extension %v",

@@ -17,7 +17,7 @@ import (
 // 1.3.6.1.5.5.7.6.67, without parameters.
 const derAlgorithmMTCProof = "\x30\x0a\x06\x08\x2b\x06\x01\x05\x05\x07\x06\x43"
 
-// Certificate holds the inputs of a Merkle Tree Certificate (Section 6.1).
+// Certificate contains the inputs of a Merkle Tree Certificate (Section 6.1).
 type Certificate struct {
 	// Entry is the MTCLogEntry that the certificate claims to be in the log.
 	Entry         []byte

@@ -81,7 +81,7 @@ func (c *SignedCheckpoint) Marshal() []byte {
 	return note
 }
 
-// ParseSignedCheckpoint decodes a signed note that holds a checkpoint. It
+// ParseSignedCheckpoint decodes a signed note that contains a checkpoint. It
 // verifies no signature. It discards extension lines, because cosignatures in
 // the subtree format do not cover them.
 func ParseSignedCheckpoint(note []byte) (*SignedCheckpoint, error) {

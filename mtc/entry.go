@@ -32,9 +32,9 @@ func NullEntry() []byte {
 }
 
 // TBSEntry is a log entry of type tbs_cert_entry (Section 5.2.1). Fields that
-// hold DER include the element's header.
+// contain DER include the element's header.
 type TBSEntry struct {
-	// EntryExtensions holds the MTCLogEntryExtension values, without the length
+	// EntryExtensions contains the MTCLogEntryExtension values, without the length
 	// prefix of the list. It is usually empty.
 	EntryExtensions []byte
 
@@ -146,7 +146,7 @@ func ReadEntryValidity(entry []byte) (notBefore, notAfter int64, err error) {
 	return start.Unix(), expiry.Unix(), err
 }
 
-// entryFields holds the encoded fields of a tbs_cert_entry. They alias the input.
+// entryFields contains the encoded fields of a tbs_cert_entry. They alias the input.
 type entryFields struct {
 	entryExtensions           []byte
 	version                   []byte // empty for X.509 version 1

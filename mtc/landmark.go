@@ -25,7 +25,7 @@ func (l Landmark) IsActive(now time.Time) bool {
 
 // FindLandmark returns the landmark that first covers index, and its subtree
 // that contains index (Section 6.4.4). landmarks is consecutive and oldest first.
-// ok is false unless it holds that landmark and its predecessor; landmark 0 is
+// ok is false unless it contains that landmark and its predecessor; landmark 0 is
 // implied.
 func FindLandmark(landmarks []Landmark, index uint64) (landmark Landmark, subtree Subtree, ok bool) {
 	i, _ := slices.BinarySearchFunc(landmarks, index, func(l Landmark, index uint64) int {

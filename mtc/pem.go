@@ -21,7 +21,7 @@ const (
 
 // PEMEncoder writes the certificates of one subtree as PEM. The cosignatures
 // are the last 90% of each certificate, so it encodes them once and afterwards
-// only copies the text. It is immutable, and holds five times their size.
+// only copies the text. It is immutable, and occupies five times their size.
 type PEMEncoder struct {
 	subtree      Subtree
 	cosignatures []byte

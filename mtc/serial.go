@@ -44,7 +44,7 @@ func ParseSerial(text string) (serial Serial, err error) {
 	return serial, nil
 }
 
-// LogNumber returns the number of the log that holds the entry.
+// LogNumber returns the number of the log that contains the entry.
 func (s Serial) LogNumber() uint16 {
 	return uint16(s >> indexBits)
 }
@@ -94,7 +94,7 @@ func ParseSerialRanges(data []byte) (ranges []SerialRange, err error) {
 	return ranges, nil
 }
 
-// RevokedRangeList is the JSON document at "<log URL>/revoked-ranges". It is not signed and lacks the
+// RevokedRangeList is the JSON document at "<log URL>/revoked-ranges". It is not signed and omits the
 // revocations of single certificates, so relying parties use verify.RevocationList instead.
 type RevokedRangeList struct {
 	Ranges []SerialRange `json:"revoked_ranges"`

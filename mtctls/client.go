@@ -15,7 +15,7 @@ import (
 // has called ConfigureClient. If serverName is empty, each connection is checked against the DNS name
 // that it sent, which suits http.Transport; connections to an IP address then fail.
 //
-// A server that uses OpenSSL answers crypto/tls with "remote error: tls: handshake failure", because the
+// A server that uses OpenSSL responds to crypto/tls with "remote error: tls: handshake failure", because the
 // signature_algorithms_cert extension, which no configuration removes, lists no proof. Use a Dialer for those.
 func NewClientConfig(verifier *verify.Verifier, serverName string) *tls.Config {
 	config := &tls.Config{ServerName: serverName}

@@ -16,7 +16,7 @@ import (
 // requests the landmark-relative form with the trust_anchors extension. Its DialContext method suits
 // http.Transport.DialTLSContext. It neither resumes sessions nor sends a client certificate.
 //
-// It makes the handshake with uTLS. If the server refuses that, as one with an ML-DSA key does, it
+// It makes the handshake with uTLS. If the server rejects that, as one with an ML-DSA key does, it
 // connects again with crypto/tls, and then requests trust anchors only through NextProtos.
 type Dialer struct {
 	// Verifier is required. Every connection uses its current snapshot.

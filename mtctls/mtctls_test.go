@@ -29,7 +29,7 @@ type site struct {
 	ca     *testlog.CA
 	log    *testlog.Log
 	keyPEM []byte
-	// verifiers[n] holds n landmarks.
+	// verifiers[n] contains n landmarks.
 	verifiers   []*verify.Verifier
 	credentials []Credential
 }

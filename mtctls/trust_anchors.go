@@ -31,7 +31,7 @@ func MarshalTrustAnchors(ids []mtc.TrustAnchorID) ([]byte, error) {
 // AppendTrustAnchorProtocols appends ALPN entries that request trust anchors from
 // a Selector, for tls.Config.NextProtos. No server selects them, and other servers
 // ignore them. protocols must already name a real protocol, because a server may
-// refuse a client with which it has none in common.
+// reject a client with which it has none in common.
 func AppendTrustAnchorProtocols(protocols []string, ids []mtc.TrustAnchorID) []string {
 	for _, id := range ids {
 		protocols = append(protocols, trustAnchorProtocolPrefix+id.String())

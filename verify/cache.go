@@ -14,7 +14,7 @@ const signatureCacheSlots = 4096
 // signatureCache is a direct-mapped set of verified subtree cosignatures. All
 // certificates of a batch carry the same ones.
 //
-// It holds signatures and not "this subtree is trusted", so that the result for
+// It contains signatures and not "this subtree is trusted", so that the result for
 // a certificate never depends on which certificates were verified before it.
 type signatureCache [signatureCacheSlots]atomic.Pointer[cachedSignature]
 

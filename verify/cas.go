@@ -101,7 +101,7 @@ func (p *Policy) describeCAs() string {
 	return text
 }
 
-// SplitByCA returns the part of s for each element of policy.ListCAs. A part that s lacks is empty and has no CAID, and s may be nil.
+// SplitByCA returns the part of s for each element of policy.ListCAs. A part that is not in s is empty and has no CAID, and s may be nil.
 // It is an error if s has only parts for other CAs.
 func (s *Snapshot) SplitByCA(policy *Policy) ([]*Snapshot, error) {
 	first := *cmp.Or(s, new(Snapshot))

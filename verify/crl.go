@@ -20,7 +20,7 @@ import (
 // ErrNoCurrentCRL wraps ErrUntrusted. None of Options.CRLs says whether the certificate is revoked.
 var ErrNoCurrentCRL = fmt.Errorf("%w: no current CRL", ErrUntrusted)
 
-// MaxCRLFileSize is the limit of mtca verify. It holds a CRL of 40 million entries, of 40 bytes each.
+// MaxCRLFileSize is the limit of mtca verify. It allows a CRL of 40 million entries, of 40 bytes each.
 const MaxCRLFileSize = 2_000_000_000
 
 const (
@@ -106,7 +106,7 @@ func CheckCRLSignature(ca *mtc.Verifier, list *x509.RevocationList) error {
 	return signer.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature)
 }
 
-// FindCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
+// FindCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It rejects every
 // other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate.
 func FindCRLScope(extensions []pkix.Extension) (urls []string, _ error) {
 	for _, extension := range extensions {

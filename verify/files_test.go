@@ -71,7 +71,7 @@ func TestDecodeCertificates(t *testing.T) {
 	for name, text := range map[string]string{
 		"empty": "", "only the CA": ca.Trust.CACertificate, "truncated DER": string(der[:100]),
 		"second block truncated": encodePEM(der) + encodePEM(der)[:500],
-		"first block damaged":    strings.Replace(encodePEM(der), "MI", "M!", 1) + encodePEM(der),
+		"first block corrupt":    strings.Replace(encodePEM(der), "MI", "M!", 1) + encodePEM(der),
 	} {
 		if _, err := verify.DecodeCertificates([]byte(text)); err == nil {
 			t.Errorf("%s: the input is accepted", name)

@@ -17,7 +17,7 @@ type snapshotIndex struct {
 	// revoked is sorted and disjoint.
 	revoked     []RevokedRange
 	revocations Revocations // zero if the snapshot has none
-	// latestLandmarks holds the number and expiry of each log's newest landmark. Without a
+	// latestLandmarks contains the number and expiry of each log's newest landmark. Without a
 	// LogState the expiry is unknown, and the landmark counts as active.
 	latestLandmarks map[uint16]mtc.Landmark
 }

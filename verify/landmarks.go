@@ -13,7 +13,7 @@ import (
 // MaxSignedLandmarks bounds the landmarks in a revocation list, apart from the first of each log. They take 512 KiB.
 const MaxSignedLandmarks = 1 << 15
 
-// SignedLandmarks holds for log number n, at index n-1, consecutive landmarks, oldest first. The first is
+// SignedLandmarks contains for log number n, at index n-1, consecutive landmarks, oldest first. The first is
 // landmark 0 or has expired. It has an element for each log that the CA has opened.
 type SignedLandmarks [][]mtc.Landmark
 

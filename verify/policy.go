@@ -14,13 +14,13 @@ type Policy struct {
 	ca         *mtc.CA
 	issuerName []byte
 	quorum     int
-	// cosigners holds the CA, then the mirrors. All IDs and keys are distinct.
+	// cosigners contains the CA, then the mirrors. All IDs and keys are distinct.
 	cosigners []*mtc.Verifier
 	cache     *signatureCache
 
 	certificate string
 	isReserve   bool
-	// further holds the policies of Trust.FurtherCAs, whose IDs and keys are distinct.
+	// further contains the policies of Trust.FurtherCAs, whose IDs and keys are distinct.
 	further []*Policy
 }
 

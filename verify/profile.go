@@ -65,15 +65,15 @@ func checkUsage(certificate *x509.Certificate) error {
 	case certificate.IsCA:
 		return fmt.Errorf("%w: basicConstraints asserts cA", ErrUsage)
 	case hasKeyUsage && certificate.KeyUsage&x509.KeyUsageDigitalSignature == 0:
-		return fmt.Errorf("%w: keyUsage lacks digitalSignature", ErrUsage)
+		return fmt.Errorf("%w: keyUsage is missing digitalSignature", ErrUsage)
 	case hasExtendedKeyUsage && !slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth) &&
 		!slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageAny):
-		return fmt.Errorf("%w: extKeyUsage lacks serverAuth", ErrUsage)
+		return fmt.Errorf("%w: extKeyUsage is missing serverAuth", ErrUsage)
 	}
 	return nil
 }
 
-// NormalizeName returns a host name in the form that certificates hold: lower
+// NormalizeName returns a host name in the form that certificates contain: lower
 // case ASCII without a final dot.
 func NormalizeName(name string) (string, error) {
 	if strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {

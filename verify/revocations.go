@@ -20,7 +20,7 @@ const (
 	MaxRevokedSerialsSize = 160 << 20
 )
 
-// ExpiredSizes holds for log number n, at index n-1, a tree size below which every entry has expired.
+// ExpiredSizes contains for log number n, at index n-1, a tree size below which every entry has expired.
 type ExpiredSizes []uint64
 
 // Contains reports whether serial is below the size of its log.
@@ -34,7 +34,7 @@ func (e ExpiredSizes) ContainsRange(serials mtc.SerialRange) bool {
 	return serials.Start.LogNumber() == serials.End.LogNumber() && e.Contains(serials.End-1)
 }
 
-// Revocations is the part of a CA's revocation list that a snapshot holds apart from the ranges.
+// Revocations is the part of a CA's revocation list that a snapshot contains apart from the ranges.
 type Revocations struct {
 	// Number increases with each list.
 	Number uint64 `json:"number"`
@@ -44,12 +44,12 @@ type Revocations struct {
 	Expired ExpiredSizes `json:"expired_sizes,omitempty"`
 	// SerialsHash is the SHA-256 hash of the list's encoded serial numbers.
 	SerialsHash mtc.Hash `json:"serials_hash"`
-	// Serials holds the certificates that were revoked one by one. Snapshots and verifiers share it,
+	// Serials contains the certificates that were revoked one by one. Snapshots and verifiers share it,
 	// so it must not be changed.
 	Serials *SerialSet `json:"serials"`
 }
 
-// RevocationList holds the revocations of all unexpired certificates of a CA, and its landmarks. The draft
+// RevocationList contains the revocations of all unexpired certificates of a CA, and its landmarks. The draft
 // defines no format for it (Section 7.5); docs/reference/formats.md gives this project's.
 type RevocationList struct {
 	Revocations

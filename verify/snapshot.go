@@ -23,13 +23,13 @@ const MaxSnapshotSize = 256 << 20
 type Snapshot struct {
 	Version int               `json:"version,omitzero"`
 	CAID    mtc.TrustAnchorID `json:"ca_id,omitzero"`
-	// Logs holds the newest verified state of each log, by increasing log number.
+	// Logs contains the newest verified state of each log, by increasing log number.
 	Logs     []LogState       `json:"logs,omitempty"`
 	Subtrees []TrustedSubtree `json:"subtrees"`
 	Revoked  []RevokedRange   `json:"revoked,omitempty"`
 	// Revocations is nil in a snapshot of version 1.
 	Revocations *Revocations `json:"revocations,omitempty"`
-	// FurtherCAs holds the snapshots of the operator's other CAs. With them, every CAID is required.
+	// FurtherCAs contains the snapshots of the operator's other CAs. With them, every CAID is required.
 	FurtherCAs []*Snapshot `json:"further_cas,omitempty"`
 }
 

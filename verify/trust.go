@@ -87,7 +87,7 @@ func (t *Trust) Marshal() ([]byte, error) {
 	return marshalJSON(t)
 }
 
-// DecodeCACertificate parses a PEM or DER file that holds exactly one CA certificate.
+// DecodeCACertificate parses a PEM or DER file that contains exactly one CA certificate.
 func DecodeCACertificate(data []byte) (*mtc.CA, error) {
 	blocks, err := inputfile.DecodeBlocks(data, mtc.PEMTypeCertificate)
 	if err != nil {

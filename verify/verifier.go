@@ -35,7 +35,7 @@ type Verifier struct {
 	snapshots atomic.Pointer[[]*snapshotIndex] // never nil
 }
 
-// Options holds the parameters of one verification.
+// Options contains the parameters of one verification.
 type Options struct {
 	// Time is the time at which the certificate must be valid. Zero means now.
 	Time time.Time
@@ -59,7 +59,7 @@ type Result struct {
 	SubtreeHash mtc.Hash
 	// Standalone is true if the certificate has a cosignature of the CA, which gives its form.
 	Standalone bool
-	// LandmarkRelative is true if the snapshot holds the subtree, as part of
+	// LandmarkRelative is true if the snapshot contains the subtree, as part of
 	// landmark number Landmark. Otherwise Mirrors lists the quorum whose
 	// cosignatures were verified.
 	LandmarkRelative bool
@@ -87,7 +87,7 @@ func (p *Policy) NewVerifier(snapshot *Snapshot) (*Verifier, error) {
 	return verifier, nil
 }
 
-// SetSnapshot replaces the snapshot of all later verifications. It refuses one with an older
+// SetSnapshot replaces the snapshot of all later verifications. It rejects one with an older
 // revocation list than the current one's, or with none, and then changes nothing.
 func (v *Verifier) SetSnapshot(snapshot *Snapshot) error {
 	parts, err := snapshot.SplitByCA(v.policy)

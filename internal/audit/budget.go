@@ -17,7 +17,7 @@ type Budget struct {
 	buckets *otter.Cache[uint64, *rate.Limiter]
 }
 
-// NewBudget returns a budget whose buckets hold burst tokens, and gain one per interval.
+// NewBudget returns a budget whose buckets have up to burst tokens, and gain one per interval.
 func NewBudget(interval time.Duration, burst int) *Budget {
 	return &Budget{rate.Every(interval), burst, otter.Must(&otter.Options[uint64, *rate.Limiter]{MaximumSize: maxBudgetCount})}
 }

@@ -106,7 +106,7 @@ type indexEntry struct{ key, block uint32 }
 type openIndex struct {
 	// entries only grows, so that a query can keep a prefix.
 	entries []indexEntry
-	// recent holds the last entry for some low bits of a key, which avoids most duplicates.
+	// recent contains the last entry for some low bits of a key, which avoids most duplicates.
 	recent [512]struct {
 		indexEntry
 		isSet bool

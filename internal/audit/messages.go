@@ -44,7 +44,7 @@ type Record struct {
 // OrderDetail is the rest of a newOrder request.
 type OrderDetail struct {
 	Profile, Replaces string
-	// ReusedOrders holds the ID of each order whose validation this one reuses.
+	// ReusedOrders contains the ID of each order whose validation this one reuses.
 	ReusedOrders [][]byte
 }
 
@@ -58,7 +58,7 @@ type EvidenceLocation struct {
 type IssuanceDetail struct {
 	NotAfter int64  // Unix seconds
 	KeyHash  []byte // the SHA-256 of the SubjectPublicKeyInfo
-	// Validations holds the evidence for each name.
+	// Validations contains the evidence for each name.
 	Validations [][]byte
 }
 
@@ -130,13 +130,13 @@ type FindRequest struct {
 
 // Page is a part of the result of a query, and may be empty.
 type Page struct {
-	// Records holds encoded records, in the order in which they were stored.
+	// Records contains encoded records, in the order in which they were stored.
 	Records []byte `json:"records"`
 	// Next is the Start of the next request, or nil at the end.
 	Next *Cursor `json:"next"`
 }
 
-// AppendRequest holds encoded records.
+// AppendRequest contains encoded records.
 type AppendRequest struct {
 	Records []byte `msg:",zerocopy"`
 }

@@ -1,4 +1,4 @@
-// Package audit keeps the records that the Baseline Requirements, Section 5.4.1, demand. Each shard stores them in its
+// Package audit keeps the records that the Baseline Requirements, Section 5.4.1, require. Each shard stores them in its
 // replicated state: it derives most from its own commands, and a Recorder on each node sends it the others.
 package audit
 

@@ -29,15 +29,15 @@ const (
 	// maxAppendSize is the size after which a request gets no further record.
 	maxAppendSize = 256 << 10
 
-	// The bytes of refusals and other repeatable events that a node records for one network, and for all.
+	// The bytes of rejections and other repeatable events that a node records for one network, and for all.
 	networkBytesPerSecond, networkBurstBytes = 64, 1 << 20
 	totalBytesPerSecond, totalBurstBytes     = 4 << 10, 16 << 20
 	// Beyond them, each summaryInterval has one record for each of maxSummaryCount networks, and one for the others.
 	summaryInterval = time.Minute
 	maxSummaryCount = 256
-	// maxRejectionCount bounds the refusals that are being stored.
+	// maxRejectionCount bounds the rejections that are being stored.
 	maxRejectionCount = 1024
-	// maxSpooledCount is the number of files at which the spool accepts no more refusals.
+	// maxSpooledCount is the number of files at which the spool accepts no more rejections.
 	maxSpooledCount = 20_000
 )
 
@@ -56,7 +56,7 @@ type RecorderConfig struct {
 	Registerer     prometheus.Registerer
 }
 
-// Recorder sends the records of one node to any shard, and keeps them on the node's disk while none answers. Its methods
+// Recorder sends the records of one node to any shard, and keeps them on the node's disk while none responds. Its methods
 // set the time and the NodeDetail's ID and Node of a record, and are safe for concurrent use.
 type Recorder struct {
 	config    RecorderConfig
@@ -74,7 +74,7 @@ type Recorder struct {
 }
 
 type omission struct {
-	address []byte // of the first refusal
+	address []byte // of the first rejection
 	count   int
 }
 
@@ -89,7 +89,7 @@ func NewRecorder(config RecorderConfig) (*Recorder, error) {
 	r.omittedTotal = factory.NewCounter(prometheus.CounterOpts{
 		Name: "mtca_audit_omitted_records_total", Help: "Repeatable requests that the audit trail counts but does not describe.",
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mtca_audit_spooled_files", Help: "Files of audit records that only this node's disk holds."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mtca_audit_spooled_files", Help: "Files of audit records that only this node's disk stores."},
 		func() float64 { return float64(r.spool.fileCount.Load()) })
 	r.nextShard.Store(int64(config.FirstShard))
 	paths, err := r.spool.listFiles()
@@ -97,7 +97,7 @@ func NewRecorder(config RecorderConfig) (*Recorder, error) {
 	return r, err
 }
 
-// Record returns once a shard has committed records or, after recordTimeout, the node's disk holds them.
+// Record returns once a shard has committed records or, after recordTimeout, the node's disk stores them.
 func (r *Recorder) Record(records ...*Record) error {
 	if r.isFailing.Load() { // An outage should not slow each step of its repair.
 		return r.store(r.encode(records), attemptTimeout)
@@ -117,7 +117,7 @@ func (r *Recorder) getRequestTimeout() time.Duration {
 	return attemptTimeout
 }
 
-// Spool returns once the node's disk holds records or, if that fails, a shard.
+// Spool returns once the node's disk stores records or, if that fails, a shard.
 func (r *Recorder) Spool(records ...*Record) error { return r.store(r.encode(records), 0) }
 
 // StartRejection is Record for an event that anybody at address can repeat. Beyond the budgets it only counts the event.
@@ -199,7 +199,7 @@ func (r *Recorder) store(encoded []byte, timeout time.Duration) error {
 	return err
 }
 
-// send tries the shards in turn, starting with the one that last answered.
+// send tries the shards in turn, starting with the one that last responded.
 func (r *Recorder) send(ctx context.Context, encoded []byte, timeout time.Duration) (err error) {
 	shards, deadline := r.config.ListShards(), time.Now().Add(timeout)
 	for rejectedCount := 0; rejectedCount < len(shards) && time.Now().Before(deadline); {
@@ -230,7 +230,7 @@ func appendRecords(ctx context.Context, shard rpc.Caller, encoded []byte, timeou
 	return err
 }
 
-// Run sends the spooled records and the counts of omitted refusals, until ctx ends.
+// Run sends the spooled records and the counts of omitted rejections, until ctx ends.
 func (r *Recorder) Run(ctx context.Context) {
 	summaries := time.NewTicker(summaryInterval)
 	defer summaries.Stop()
@@ -256,13 +256,13 @@ func (r *Recorder) Run(ctx context.Context) {
 	}
 }
 
-// Finish waits for the refusals in progress, and spools the counts of the omitted ones. Later refusals are not stored.
+// Finish waits for the rejections in progress, and spools the counts of the omitted ones. Later rejections are not stored.
 func (r *Recorder) Finish() {
 	_ = r.rejectionSlots.Acquire(context.Background(), maxRejectionCount) // The context never ends.
 	r.summarize()
 }
 
-// summarize spools the counts of the refusals that were omitted since the last call.
+// summarize spools the counts of the rejections that were omitted since the last call.
 func (r *Recorder) summarize() {
 	if r.spool.fileCount.Load() >= maxSpooledCount { // The counts keep growing in memory.
 		return

@@ -68,13 +68,13 @@ func TestRecordsOutlastAnOutageOfAllShardsAndARestart(t *testing.T) {
 		recorder, stop = startRecorder(t, directory, down)
 		testutil.RequireNoError(t, recorder.Record(&Record{Kind: KindCertificateRevoked}))
 		stop()
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "0"+spoolSuffix), []byte("damaged"), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "0"+spoolSuffix), []byte("corrupt"), 0o600))
 		working = &fakeShard{}
 		_, stop = startRecorder(t, directory, working)
 		time.Sleep(5 * retryInterval)
 		stop()
 		if files := testutil.Must(os.ReadDir(directory)); len(working.entries) != 1 || working.entries[0].Event != "certificate-revoked" || len(files) != 1 {
-			t.Errorf("the shard has %v and the spool %v, expected the revocation and the damaged file", working.entries, files)
+			t.Errorf("the shard has %v and the spool %v, expected the revocation and the corrupt file", working.entries, files)
 		}
 	})
 }
@@ -83,18 +83,18 @@ func TestRejectionsAreBoundedAndCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := &fakeShard{}
 		recorder, stop := startRecorder(t, t.TempDir(), shard)
-		refuse := func(address string) {
+		reject := func(address string) {
 			<-recorder.StartRejection(netip.MustParseAddr(address), &Record{Kind: KindRequestRejected, NodeDetail: &NodeDetail{Message: strings.Repeat("x", 4000)}})
 		}
 		const count = 10_000
 		for i := range count {
-			refuse(fmt.Sprintf("2001:db8:1:%x::1", i))
+			reject(fmt.Sprintf("2001:db8:1:%x::1", i))
 		}
-		if refuse("192.0.2.1"); shard.size > networkBurstBytes+16<<10 || shard.entries[len(shard.entries)-1].Address != "192.0.2.1" {
+		if reject("192.0.2.1"); shard.size > networkBurstBytes+16<<10 || shard.entries[len(shard.entries)-1].Address != "192.0.2.1" {
 			t.Errorf("one network stored %d bytes, or displaced another", shard.size)
 		}
 		for i := range count {
-			refuse(fmt.Sprintf("2001:db8:%x::1", i))
+			reject(fmt.Sprintf("2001:db8:%x::1", i))
 		}
 		time.Sleep(summaryInterval + time.Second)
 		stop()
@@ -107,7 +107,7 @@ func TestRejectionsAreBoundedAndCounted(t *testing.T) {
 			totalCount += omittedCount
 		}
 		if shard.size > totalBurstBytes+64<<10 || totalCount != 2*count+1 {
-			t.Errorf("%d bytes account for %d refusals, expected at most %d bytes and %d", shard.size, totalCount, totalBurstBytes, 2*count+1)
+			t.Errorf("%d bytes account for %d rejections, expected at most %d bytes and %d", shard.size, totalCount, totalBurstBytes, 2*count+1)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func (s *spool) writeFile(records []byte) error {
 	return nil
 }
 
-// drain passes the files to send, several at a time, and deletes those that it accepts. It renames a damaged file.
+// drain passes the files to send, several at a time, and deletes those that it accepts. It renames a corrupt file.
 func (s *spool) drain(send func(records []byte) error) error {
 	paths, err := s.listFiles()
 	for len(paths) > 0 && err == nil {

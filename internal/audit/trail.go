@@ -13,9 +13,9 @@ import (
 type TrailID uint8
 
 const (
-	// TrailCertificates holds what concerns subscribers. It expires.
+	// TrailCertificates contains what concerns subscribers. It expires.
 	TrailCertificates TrailID = iota
-	// TrailOperations holds what concerns the CA's keys and settings, which must outlast the CA (Section 5.4.3).
+	// TrailOperations contains what concerns the CA's keys and settings, which must outlast the CA (Section 5.4.3).
 	TrailOperations
 	// TrailCount is the number of trails.
 	TrailCount
@@ -49,7 +49,7 @@ func parseKey(key []byte) (segment, part uint32) {
 }
 
 // Trail is an append-only sequence of records in the state of a Raft group. It is deterministic, and belongs to the loop.
-// Its writes become durable with that state; until then the Raft log holds the commands that cause them.
+// Its writes become durable with that state; until then the Raft log contains the commands that cause them.
 type Trail struct {
 	id TrailID
 	// number is that of the open segment, and open describes its written pages. Its times include page.

@@ -25,11 +25,11 @@ const (
 	batchFileSuffix = ".batches"
 )
 
-// ErrNoBatch reports an index whose batch record has expired. Clients get a final answer for it, so a record that
+// ErrNoBatch reports an index whose batch record has expired. Clients get a final response for it, so a record that
 // is merely missing on this node is another error.
 var ErrNoBatch = errors.New("no batch record")
 
-// BatchStore holds the contiguous batch records of one log in append-only files, each named after
+// BatchStore contains the contiguous batch records of one log in append-only files, each named after
 // its first index. It is safe for concurrent use.
 type BatchStore struct {
 	fs        vfs.FS
@@ -44,7 +44,7 @@ type BatchStore struct {
 
 	mutex   sync.RWMutex
 	files   []*batchFile // ascending and never empty; only the last one grows
-	damaged *batchFile   // a file in which a read found damage, or nil
+	corrupt *batchFile   // a file in which a read found corruption, or nil
 	// expiredSize is the largest index of DeleteBefore.
 	expiredSize uint64
 
@@ -61,7 +61,7 @@ type cachedSubtree struct {
 type batchFile struct {
 	start  uint64
 	frames []frame // nil until first use, except in the last file
-	// isMissing marks the records from start to the next file, which no file holds until a repair.
+	// isMissing marks the records from start to the next file, which no file contains until a repair.
 	isMissing bool
 }
 
@@ -413,8 +413,8 @@ func (s *BatchStore) DeleteBefore(index uint64) error {
 
 // markMissing inserts a missing file at position in files, and marks it for repair. The caller holds both mutexes.
 func (s *BatchStore) markMissing(position int, start uint64) {
-	s.damaged = &batchFile{start: start, isMissing: true}
-	s.files = slices.Insert(s.files, position, s.damaged)
+	s.corrupt = &batchFile{start: start, isMissing: true}
+	s.files = slices.Insert(s.files, position, s.corrupt)
 }
 
 func (s *BatchStore) close() error {

@@ -54,7 +54,7 @@ func CheckBatches(fs vfs.FS, root string, number uint16, target Target) error {
 }
 
 // CheckReaderFiles verifies the head, events and CRLs of a reader's store that is not open, and returns
-// what the head says that its logs hold. It changes nothing.
+// what the head says that its logs contain. It changes nothing.
 func CheckReaderFiles(fs vfs.FS, root string) ([]Target, error) {
 	head, err := readStrictRecordFile[sequencerapi.Head](fs, fs.PathJoin(root, headFileName))
 	eventPath := fs.PathJoin(root, eventFileName)

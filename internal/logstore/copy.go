@@ -20,7 +20,7 @@ const fetchTimeout = 10 * time.Second
 // caller runs one at a time. A failed copy keeps what it has stored, so a retry continues there.
 type Copier struct {
 	Loop   eventloop.Loop
-	Source rpc.Caller // any node that answers FetchEntries and FetchBatches
+	Source rpc.Caller // any node that serves FetchEntries and FetchBatches
 	Store  *Store
 
 	canceled     bool
@@ -45,7 +45,7 @@ type Target struct {
 	MayHaveLaterDeletions bool
 }
 
-// ListTargets returns what a reader with heads must hold.
+// ListTargets returns what a reader with heads must store.
 func ListTargets(heads []sequencerapi.LogHead) []Target {
 	targets := make([]Target, len(heads))
 	for i, head := range heads {

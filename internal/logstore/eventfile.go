@@ -54,7 +54,7 @@ func (l listFile) appendList(list *sequencerapi.EventList) (listFile, error) {
 	return listFile{l.file, append(l.frames, added)}, err
 }
 
-// OpenEventFile opens the store's event file and passes each of its lists to visit. Damage shortens
+// OpenEventFile opens the store's event file and passes each of its lists to visit. Corruption shortens
 // the file, and the reader fetches the rest again.
 func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, error) {
 	file, err := openForAppend(s.options.Tiles.FS, s.formatPath(eventFileName))
@@ -77,7 +77,7 @@ func (s *Store) DeleteEventFile() error {
 	return s.options.Tiles.FS.Remove(s.formatPath(eventFileName))
 }
 
-// ReadOnlyEventFile is an event file that nothing writes to. It holds no descriptor between reads.
+// ReadOnlyEventFile is an event file that nothing writes to. It keeps no descriptor between reads.
 type ReadOnlyEventFile struct {
 	store  *Store
 	frames []frame
@@ -165,7 +165,7 @@ func (f *EventFile) IsLost() bool {
 	return f.isUnreadable.Load() || durablefile.IsMissing(f.store.options.Tiles.FS, f.store.formatPath(eventFileName))
 }
 
-// Compact replaces the file with one that lacks the events that match isExpired. It blocks Append only
+// Compact replaces the file with one without the events that match isExpired. It blocks Append only
 // while it copies the lists that were appended meanwhile.
 func (f *EventFile) Compact(ctx context.Context, isExpired func(sequencerapi.Event) bool) error {
 	fs, path, old := f.store.options.Tiles.FS, f.store.formatPath(eventFileName), f.getCurrent()
@@ -182,7 +182,7 @@ func (f *EventFile) Compact(ctx context.Context, isExpired func(sequencerapi.Eve
 	if err == nil {
 		compacted, err = copyLists(ctx, compacted, listFile{old.file, f.current.frames[len(old.frames):]}, isExpired)
 	}
-	// Recovery: both files hold every unexpired event. A crash may undo the rename only until the
+	// Recovery: both files contain every unexpired event. A crash may undo the rename only until the
 	// next Append, which first synchronizes the directory.
 	if err == nil {
 		err = fs.Rename(path+".new", path)

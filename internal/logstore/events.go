@@ -15,7 +15,7 @@ import (
 // LandmarkClockTolerance is how long an expired landmark stays published, for clients whose clocks are behind.
 const LandmarkClockTolerance = 6 * time.Hour
 
-// EventIndex holds the events that are kept in memory: all but revocations of single certificates.
+// EventIndex contains the events that are kept in memory: all but revocations of single certificates.
 // Add never changes an element, so a copy of the struct is a stable snapshot.
 type EventIndex struct {
 	landmarks      [][]sequencerapi.LandmarkRecord // by log number from 1, then by landmark number from 1

@@ -40,7 +40,7 @@ func TestCopyReportsAPrunedTarget(t *testing.T) {
 
 // Nodes that began at different indexes have other file boundaries.
 func TestRepairOfAFileWhoseStartHasExpired(t *testing.T) {
-	for _, recordCount := range []int{100, recordsPerFile + 10} { // The damaged file is the last one, or not.
+	for _, recordCount := range []int{100, recordsPerFile + 10} { // The corrupt file is the last one, or not.
 		const expiredSize = 20
 		original, originalLog := openStore(t, vfs.NewMem())
 		target, fs := extendLog(t, originalLog, "entry", recordCount), vfs.NewMem()

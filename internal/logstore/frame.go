@@ -17,12 +17,12 @@ import (
 )
 
 // Each file of this package is fileMagic followed by frames. A frame is a header and one MessagePack
-// record, which covers an interval of log indexes or event positions. The header holds, in big-endian
+// record, which covers an interval of log indexes or event positions. The header contains, in big-endian
 // order, the interval's start and end (8 bytes each), and the payload size, the payload's CRC-32 and
 // the CRC-32 of the preceding fields (4 bytes each).
 const (
 	formatVersion = 1
-	// The magic holds the version twice, so that a flipped bit does not pass for a newer format.
+	// The magic contains the version twice, so that a flipped bit does not pass for a newer format.
 	versionBase     = 'b'
 	fileMagic       = "mtcare" + string(versionBase+formatVersion) + string(rune(formatVersion))
 	frameHeaderSize = 28
@@ -67,7 +67,7 @@ func classifyReadError(err error) error {
 	return err
 }
 
-// readPayload returns the frame's payload, or tilestore.ErrCorrupt if it is truncated or damaged.
+// readPayload returns the frame's payload, or tilestore.ErrCorrupt if it is truncated or corrupt.
 func (f frame) readPayload(file io.ReaderAt) ([]byte, error) {
 	payload := make([]byte, f.size)
 	count, err := file.ReadAt(payload, f.offset+frameHeaderSize)
@@ -81,7 +81,7 @@ func (f frame) readPayload(file io.ReaderAt) ([]byte, error) {
 }
 
 // scanFrames returns the contiguous frames of a file whose first record begins at start.
-// It stops at the first header that is missing or damaged, and does not read payloads.
+// It stops at the first header that is missing or corrupt, and does not read payloads.
 func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 	var header [frameHeaderSize]byte
 	magic := header[:len(fileMagic)]
@@ -131,7 +131,7 @@ func openForAppend(fs vfs.FS, path string) (vfs.File, error) {
 	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
-// recoverFrames returns the frames of file before the first damaged one, which later appends
+// recoverFrames returns the frames of file before the first corrupt one, which later appends
 // overwrite. It writes them again, because what it reads may be only in the page cache, even marked
 // clean by a failed fsync. They are durable after the file's next Sync.
 func recoverFrames(file vfs.File, start uint64) ([]frame, error) {

@@ -32,7 +32,7 @@ func (l *Log) ReadFrontier(size uint64) (hashes []mtc.Hash, err error) {
 func (f Frontier) ReadHash(level int, index uint64) (mtc.Hash, error) {
 	position := bits.OnesCount64(f.Size & (1<<level - 1))
 	if index%2 == 1 || index+1 != f.Size>>level || position >= len(f.Hashes) {
-		return mtc.Hash{}, fmt.Errorf("the frontier of size %d lacks node %d of level %d", f.Size, index, level)
+		return mtc.Hash{}, fmt.Errorf("the frontier of size %d is missing node %d of level %d", f.Size, index, level)
 	}
 	return f.Hashes[position], nil
 }

@@ -28,7 +28,7 @@ func (s *Store) formatPath(name string) string {
 	return s.options.Tiles.FS.PathJoin(s.options.Tiles.Directory, name)
 }
 
-// ReadHead returns the head of the last WriteHead, or an empty one if it is missing or damaged.
+// ReadHead returns the head of the last WriteHead, or an empty one if it is missing or corrupt.
 func (s *Store) ReadHead() (*sequencerapi.Head, error) {
 	return readRecordFile[sequencerapi.Head](s, headFileName)
 }
@@ -38,7 +38,7 @@ func (s *Store) ReadCRLs() (*sequencerapi.CRLSet, error) {
 	return readRecordFile[sequencerapi.CRLSet](s, crlFileName)
 }
 
-// ReadCopiedEnd returns the serial number of the last WriteCopiedEnd, or 0 if its file is missing or damaged.
+// ReadCopiedEnd returns the serial number of the last WriteCopiedEnd, or 0 if its file is missing or corrupt.
 func (s *Store) ReadCopiedEnd() (mtc.Serial, error) {
 	record, err := readRecordFile[sequencerapi.SerialRequest](s, copiedEndFileName)
 	if err != nil {
@@ -56,7 +56,7 @@ func readRecordFile[T any, P rpc.Message[T]](s *Store, name string) (*T, error) 
 	return record, err
 }
 
-// readStrictRecordFile returns an empty record for a missing file, and tilestore.ErrCorrupt for a damaged one.
+// readStrictRecordFile returns an empty record for a missing file, and tilestore.ErrCorrupt for a corrupt one.
 func readStrictRecordFile[T any, P rpc.Message[T]](fileSystem vfs.FS, path string) (record *T, err error) {
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -11,8 +11,8 @@ import (
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
-// Repair replaces one file in which a read has found damage, if there is one. The files take turns, so
-// that one which the source lacks blocks no other.
+// Repair replaces one file in which a read has found corruption, if there is one. The files take turns, so
+// that one which the source is missing blocks no other.
 func (c *Copier) Repair(done func(error)) {
 	var repairs []func()
 	for _, log := range c.Store.listLogs() {
@@ -107,8 +107,8 @@ func (s *BatchStore) recordCorruption(file *batchFile, err error) error {
 	if errors.Is(err, tilestore.ErrCorrupt) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if !slices.Contains(s.files, s.damaged) {
-			s.damaged = file
+		if !slices.Contains(s.files, s.corrupt) {
+			s.corrupt = file
 		}
 	}
 	return err
@@ -119,14 +119,14 @@ func (s *BatchStore) getCorruptRange() (start, end uint64) {
 	end = s.End()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	position := slices.Index(s.files, s.damaged)
+	position := slices.Index(s.files, s.corrupt)
 	if position < 0 {
 		return 0, 0
 	}
 	if position+1 < len(s.files) {
 		end = s.files[position+1].start
 	}
-	return s.damaged.start, end
+	return s.corrupt.start, end
 }
 
 // completeCorruptTail ends the appends to the file that is marked for repair, so that it can be replaced.
@@ -139,15 +139,15 @@ func (s *BatchStore) completeCorruptTail() error {
 	return nil
 }
 
-// expireCorruptFile is DeleteBefore for an index that the source of a repair has reported. The damaged
+// expireCorruptFile is DeleteBefore for an index that the source of a repair has reported. The corrupt
 // file cannot be written again from its start, so its records from index on become a missing file.
 func (s *BatchStore) expireCorruptFile(index uint64) error {
 	s.writeMutex.Lock()
 	s.mutex.Lock()
 	var err error
-	if position := slices.Index(s.files, s.damaged); position >= 0 && position+1 < len(s.files) && !s.damaged.isMissing && s.damaged.start < index {
-		s.damaged.isMissing = true
-		err = s.fs.Remove(s.formatPath(s.damaged.start))
+	if position := slices.Index(s.files, s.corrupt); position >= 0 && position+1 < len(s.files) && !s.corrupt.isMissing && s.corrupt.start < index {
+		s.corrupt.isMissing = true
+		err = s.fs.Remove(s.formatPath(s.corrupt.start))
 	}
 	s.mutex.Unlock()
 	s.writeMutex.Unlock()
@@ -180,8 +180,8 @@ func (s *BatchStore) rewriteCorruptFile(records []*sequencerapi.BatchRecord) err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	repaired, position := s.damaged, slices.Index(s.files, s.damaged)
-	s.damaged = nil
+	repaired, position := s.corrupt, slices.Index(s.files, s.corrupt)
+	s.corrupt = nil
 	repaired.frames, repaired.isMissing = nil, false
 	if repairedEnd := records[len(records)-1].End; repairedEnd < end {
 		s.markMissing(position+1, repairedEnd)
@@ -189,7 +189,7 @@ func (s *BatchStore) rewriteCorruptFile(records []*sequencerapi.BatchRecord) err
 	return nil
 }
 
-// NeedsRepair reports whether a read has found damage that Copier.Repair can replace.
+// NeedsRepair reports whether a read has found corruption that Copier.Repair can replace.
 func (s *Store) NeedsRepair() bool {
 	return slices.ContainsFunc(s.listLogs(), func(log *Log) bool {
 		start, end := log.Batches.getCorruptRange()

@@ -18,7 +18,7 @@ func TestCorruptTileStoreKeepsOnlySegmentsThatAreNotCopied(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(store.Sync(), vfs.Copy(fs, directory+"/roots", directory+"/manifest")))
 	}
 	if names := testutil.Must(fs.List(directory + ".damaged/segments")); len(names) != 1 || names[0] != "0000000000001.seg" {
-		t.Errorf("the damaged store has the segments %q, expected only segment 1", names)
+		t.Errorf("the corrupt store has the segments %q, expected only segment 1", names)
 	}
 }
 

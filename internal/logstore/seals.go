@@ -26,7 +26,7 @@ const (
 	maxConcurrentSealRequests = 16
 )
 
-// SealStore holds one file for each seal record. No record replaces another, because a deposed leader's may
+// SealStore contains one file for each seal record. No record replaces another, because a deposed leader's may
 // arrive at any time. It is safe for concurrent use.
 type SealStore struct {
 	fs        vfs.FS
@@ -49,7 +49,7 @@ func formatSealName(tree sequencerapi.SealedTree) string {
 	return fmt.Sprintf(sealNameFormat, tree.LogNumber, tree.Size, tree.Root[:])
 }
 
-// List returns the trees of all records, damaged ones included. After its first success it does not block.
+// List returns the trees of all records, corrupt ones included. After its first success it does not block.
 func (s *SealStore) List() ([]sequencerapi.SealedTree, error) {
 	if s.trees.Load() == nil {
 		s.mutex.Lock()
@@ -115,7 +115,7 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	return nil
 }
 
-// Read returns the record of tree. The error is fs.ErrNotExist if there is none, and tilestore.ErrCorrupt if it is damaged.
+// Read returns the record of tree. The error is fs.ErrNotExist if there is none, and tilestore.ErrCorrupt if it is corrupt.
 func (s *SealStore) Read(tree sequencerapi.SealedTree) (*sequencerapi.SealRecord, error) {
 	record, err := readStrictRecordFile[sequencerapi.SealRecord](s.fs, s.fs.PathJoin(s.directory, formatSealName(tree)))
 	if err == nil && record.Tree != tree {
@@ -134,7 +134,7 @@ func (s *SealStore) CheckFiles() error {
 	return err
 }
 
-// Serve answers RecordSeal, off the loop.
+// Serve handles RecordSeal, off the loop.
 func (s *SealStore) Serve(mux *rpc.Mux, loop eventloop.Loop) {
 	var activeCount atomic.Int32
 	sequencerapi.RecordSeal.Handle(mux, func(record *sequencerapi.SealRecord, reply func(*rpc.Empty, error)) {

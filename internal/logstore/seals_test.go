@@ -55,7 +55,7 @@ func TestFailedSealRecordLeavesNoFile(t *testing.T) {
 	}
 }
 
-func TestCheckFindsADamagedSealRecord(t *testing.T) {
+func TestCheckFindsACorruptSealRecord(t *testing.T) {
 	disk, tree := vfs.NewMem(), sequencerapi.SealedTree{LogNumber: 1, Size: 1}
 	testutil.RequireNoError(t, NewSealStore(disk, "/logs/seals").Add(&sequencerapi.SealRecord{Tree: tree}))
 	testutil.Must(CheckReaderFiles(disk, "/logs"))

@@ -23,7 +23,7 @@ const (
 	maxConcurrentFetches = 64
 )
 
-// Serve answers FetchEntries and FetchBatches, off the loop, from the store that getStore returns.
+// Serve handles FetchEntries and FetchBatches, off the loop, from the store that getStore returns.
 // getStore is called on any goroutine and returns nil while the node has no usable store.
 func Serve(mux *rpc.Mux, loop eventloop.Loop, getStore func() *Store) {
 	server := &fetchServer{loop: loop, getStore: getStore}

@@ -1,6 +1,3 @@
-// Package logstore holds what both sequencer replicas and readers store: the entries and batch
-// records of each log, and the events (landmarks and revocations). It also copies and repairs
-// them over RPC, verifying everything before it is stored.
 package logstore
 
 import (
@@ -38,7 +35,7 @@ type Store struct {
 	logs   []*Log // log number n has index n-1
 	closed bool
 
-	repairCount atomic.Uint64 // calls of Copier.Repair that found damage
+	repairCount atomic.Uint64 // calls of Copier.Repair that found corruption
 }
 
 // Log is one issuance log.
@@ -67,7 +64,7 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-// NewClosedStore returns a store without logs, whose other files can be read from a disk that refuses writes.
+// NewClosedStore returns a store without logs, whose other files can be read from a disk that fails all writes.
 func NewClosedStore(options Options) *Store { return &Store{options: options, closed: true} }
 
 func formatLogDirectory(number uint16) string { return "log-" + strconv.Itoa(int(number)) }
@@ -139,8 +136,8 @@ func (s *Store) Truncate(number uint16, size uint64) error {
 	return tilestore.Truncate(s.options.getTileOptions(number), size)
 }
 
-// openTiles replaces a tile store that is too damaged to open by an empty one, which the owner
-// fills from its peers. The damaged files stay on disk, in case no peer has the log.
+// openTiles replaces a tile store that is too corrupt to open by an empty one, which the owner
+// fills from its peers. The corrupt files stay on disk, in case no peer has the log.
 func (s *Store) openTiles(number uint16) (*tilestore.Store, error) {
 	options := s.options.getTileOptions(number)
 	tiles, err := tilestore.Open(options)

@@ -68,10 +68,10 @@ func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
 	t.Helper()
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	testutil.RequireNoError(t, err)
-	damaged := make([]byte, 1)
-	_, readErr := file.ReadAt(damaged, offset)
-	damaged[0] ^= 1
-	_, writeErr := file.WriteAt(damaged, offset)
+	corrupt := make([]byte, 1)
+	_, readErr := file.ReadAt(corrupt, offset)
+	corrupt[0] ^= 1
+	_, writeErr := file.WriteAt(corrupt, offset)
 	testutil.RequireNoError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
 }
 
@@ -167,7 +167,7 @@ func TestCopyJoinsAPrunedLog(t *testing.T) {
 	}
 	checkBatches(t, log, 1600, 2000)
 	if err := new(EventIndex).VerifyLandmark(log, &sequencerapi.LandmarkRecord{LogNumber: 1, Number: 1, Size: 7}); err != nil {
-		t.Errorf("a landmark in the pruned part is refused: %v", err)
+		t.Errorf("a landmark in the pruned part is rejected: %v", err)
 	}
 }
 
@@ -183,7 +183,7 @@ func TestRepairReplacesCorruptFiles(t *testing.T) {
 			flipBit(t, fs, batchFile, offset)
 			destination, log := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 			if _, err := log.Batches.Read(0); !errors.Is(err, tilestore.ErrCorrupt) || !destination.NeedsRepair() {
-				t.Fatalf("reading a damaged record: %v, expected corruption", err)
+				t.Fatalf("reading a corrupt record: %v, expected corruption", err)
 			}
 			testutil.RequireNoError(t, runCopier(source, destination, (*Copier).Repair))
 			checkBatches(t, log, 0, target.Size)
@@ -194,7 +194,7 @@ func TestRepairReplacesCorruptFiles(t *testing.T) {
 	}
 }
 
-func TestRepairReplacesADamagedBundleOfTheTailFile(t *testing.T) {
+func TestRepairReplacesACorruptBundleOfTheTailFile(t *testing.T) {
 	source, sourceLog := openStore(t, vfs.NewMem())
 	target, fs := extendLog(t, sourceLog, "entry", 150), vfs.NewMem()
 	destination := testutil.Must(Open(Options{
@@ -205,7 +205,7 @@ func TestRepairReplacesADamagedBundleOfTheTailFile(t *testing.T) {
 	flipBit(t, fs, "/logs/log-1/tiles/tail", tilestore.TileWidth*int64(len(mtc.Hash{}))+100)
 	tiles := destination.GetLog(1).Tiles
 	if _, err := tiles.ReadBundle(0); err == nil || !destination.NeedsRepair() {
-		t.Fatalf("error is %v and NeedsRepair is %t, expected damage that starts a repair", err, destination.NeedsRepair())
+		t.Fatalf("error is %v and NeedsRepair is %t, expected corruption that starts a repair", err, destination.NeedsRepair())
 	}
 	testutil.RequireNoError(t, runCopier(source, destination, (*Copier).Repair))
 	if _, err := tiles.ReadBundle(0); err != nil || destination.NeedsRepair() {
@@ -213,7 +213,7 @@ func TestRepairReplacesADamagedBundleOfTheTailFile(t *testing.T) {
 	}
 }
 
-func TestEventFileDropsADamagedTail(t *testing.T) {
+func TestEventFileDropsACorruptTail(t *testing.T) {
 	fs := vfs.NewMem()
 	store, _ := openStore(t, fs)
 	lists := []*sequencerapi.EventList{
@@ -234,7 +234,7 @@ func TestEventFileDropsADamagedTail(t *testing.T) {
 	flipBit(t, fs, "/logs/events", file.current.frames[1].nextOffset()-1)
 	file, loaded := reopen()
 	if !reflect.DeepEqual(loaded, lists[:1]) {
-		t.Fatalf("loaded %d lists from a damaged file, expected the first", len(loaded))
+		t.Fatalf("loaded %d lists from a corrupt file, expected the first", len(loaded))
 	}
 	testutil.RequireNoError(t, file.Append(lists[1]))
 	if _, loaded = reopen(); !reflect.DeepEqual(loaded, lists) {

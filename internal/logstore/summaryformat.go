@@ -40,7 +40,7 @@ type Summary struct {
 
 func (s Summary) isComplete() bool { return s.Entry.IsKnown() && s.Location.Found }
 
-// segmentSummary holds the summaries of the first entries of a segment. Appending changes no element, so a copy is a snapshot.
+// segmentSummary contains the summaries of the first entries of a segment. Appending changes no element, so a copy is a snapshot.
 type segmentSummary struct {
 	encoded []byte
 	offsets []uint32  // of each full tile in encoded

@@ -72,7 +72,7 @@ func TestAddCheckpointFromEmptyTree(t *testing.T) {
 	request := mirrorapi.AddCheckpointRequest{Checkpoint: &mtc.SignedCheckpoint{Checkpoint: wrongRoot, Signatures: []mtc.NoteSignature{signature}}}
 	requireStatus(t, c.post(mirrorapi.PathAddCheckpoint, request.Marshal()), 422, "size 0")
 	if files := c.mirror.Disk.ListFiles(); len(files) > 0 {
-		t.Fatalf("refused requests created %q", files)
+		t.Fatalf("rejected requests created %q", files)
 	}
 
 	c.cosign(0, 0)

@@ -29,7 +29,7 @@ func (m *Mirror) DiscardPending(origin string) (LogStatus, error) {
 	return log.getStatus(), err
 }
 
-// OverrideMinimumSizes is the admin operation that calls Mirror.OverrideFloor.
+// OverrideMinimumSizes is the admin operation that calls Mirror.OverrideMinimumSizes.
 const OverrideMinimumSizes admin.Operation[OverrideRequest, admin.Empty] = "override-log-floors"
 
 // OverrideRequest selects the logs of OverrideMinimumSizes.
@@ -37,14 +37,14 @@ type OverrideRequest struct {
 	Origins []string `json:"origins"`
 }
 
-// OverrideFloor lets the mirror cosign the logs with origins without having reached their floors,
-// until the next restart. The operator vouches that the disk holds everything that the mirror has
+// OverrideMinimumSizes lets the mirror cosign the logs with origins without having reached their minimum sizes,
+// until the next restart. The operator vouches that the disk stores everything that the mirror has
 // signed of them. After an error nothing has changed.
-func (m *Mirror) OverrideFloor(origins ...string) error {
+func (m *Mirror) OverrideMinimumSizes(origins ...string) error {
 	if len(origins) == 0 {
 		var waiting []string
 		for _, log := range m.listLogs() {
-			if err := log.view.Load().floorError; err != nil {
+			if err := log.view.Load().minimumSizeError; err != nil {
 				waiting = append(waiting, fmt.Sprintf("%s (%v)", log.Origin, err))
 			}
 		}
@@ -56,13 +56,13 @@ func (m *Mirror) OverrideFloor(origins ...string) error {
 		if err != nil {
 			return err
 		}
-		if err := log.view.Load().floorError; errors.Is(err, tilestore.ErrConflict) {
-			return fmt.Errorf("the floor of %s cannot be overridden: %w", origin, err)
+		if err := log.view.Load().minimumSizeError; errors.Is(err, tilestore.ErrConflict) {
+			return fmt.Errorf("the minimum size of %s cannot be overridden: %w", origin, err)
 		}
 		logs = append(logs, log)
 	}
 	for _, log := range logs {
-		log.setFloor(&floor{})
+		log.setMinimumSize(&minimumSize{})
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-func TestRestartedMirrorWithADamagedSegmentCosignsNothing(t *testing.T) {
+func TestRestartedMirrorWithACorruptSegmentCosignsNothing(t *testing.T) {
 	cluster := startCluster(t, 800, 1)
 	cluster.Certify(700)
 	m := cluster.Mirrors[0]
@@ -25,7 +25,7 @@ func TestRestartedMirrorWithADamagedSegmentCosignsNothing(t *testing.T) {
 	cluster.Seal(800)
 	cluster.Run(time.Minute)
 	if status := m.GetStatus(); status.CosignedSize != 700 || !strings.Contains(status.Reason, "damaged segments") {
-		t.Errorf("status is %+v, expected the cosigned size 700 and a damaged segment", status)
+		t.Errorf("status is %+v, expected the cosigned size 700 and a corrupt segment", status)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestMirrorCosignsNothingAfterALostBundleUntilItsRepair(t *testing.T) {
 	cluster.Seal(400)
 	cluster.Run(time.Minute)
 	if status := m.GetStatus(); status.CosignedSize != 300 || !strings.Contains(status.Reason, "damaged bundles") {
-		t.Fatalf("status is %+v, expected the cosigned size 300 and a damaged bundle", status)
+		t.Fatalf("status is %+v, expected the cosigned size 300 and a corrupt bundle", status)
 	}
 	testutil.RequireNoError(t, store.Repairer.RepairBundle(0, bundle))
 	m.WaitForResult(400)
@@ -79,7 +79,7 @@ func TestMirrorCosignsNothingWithoutItsSegmentsUntilTheirRepair(t *testing.T) {
 		cluster.Seal(700)
 		cluster.Run(time.Minute)
 		if status := m.GetStatus(); status.CosignedSize != 600 || !strings.Contains(status.Reason, "damaged segments") {
-			t.Errorf("isRestarted %v: status is %+v, expected the cosigned size 600 and damaged segments", isRestarted, status)
+			t.Errorf("isRestarted %v: status is %+v, expected the cosigned size 600 and corrupt segments", isRestarted, status)
 		}
 		store = m.Server.GetStore(cluster.Log.Origin)
 		for _, number := range store.Repairer.CorruptSegments() {

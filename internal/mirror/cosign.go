@@ -17,7 +17,7 @@ type cosignedCheckpoint struct {
 	note []byte
 
 	mutex sync.Mutex
-	// subtreeSigners holds only subtrees that pass canCoverBatch: at most 64 for each bit of Size.
+	// subtreeSigners contains only subtrees that pass canCoverBatch: at most 64 for each bit of Size.
 	subtreeSigners map[mtc.Subtree]func() ([]byte, error)
 }
 
@@ -58,7 +58,7 @@ func (c *cosignedCheckpoint) withoutCosignature() *mtc.SignedCheckpoint {
 	return &mtc.SignedCheckpoint{Checkpoint: c.Checkpoint, Signatures: c.Signatures[:1]}
 }
 
-// commit makes checkpoint the mirror checkpoint and returns its cosignature. The store holds all
+// commit makes checkpoint the mirror checkpoint and returns its cosignature. The store contains all
 // of its entries. This is the only function that signs a checkpoint.
 func (l *mirroredLog) commit(storage *storage, checkpoint *mtc.SignedCheckpoint) (mtc.NoteSignature, error) {
 	view, err := l.beginWrite()
@@ -105,10 +105,10 @@ func (l *mirroredLog) prepareCosigning(view *logView, checkpoint mtc.Checkpoint)
 		return err
 	}
 	view.isIncomplete = false
-	l.updateFloorStatus(view, checkpoint.Size)
-	if view.floorError != nil {
+	l.updateMinimumSizeStatus(view, checkpoint.Size)
+	if view.minimumSizeError != nil {
 		unchanged := *l.view.Load()
-		unchanged.floorError = view.floorError
+		unchanged.minimumSizeError = view.minimumSizeError
 		l.view.Store(&unchanged)
 	}
 	return view.checkCosigning()

@@ -33,7 +33,7 @@ func TestDiscardPendingKeepsTheCosignedEntries(t *testing.T) {
 	c.mirror.Audit(900)
 }
 
-func TestDiscardPendingDeletesADamagedSegmentOfBothBranches(t *testing.T) {
+func TestDiscardPendingDeletesACorruptSegmentOfBothBranches(t *testing.T) {
 	c := lockOntoAbandonedBranch(t)
 	testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Sync())
 	fs := c.mirror.Process().FS

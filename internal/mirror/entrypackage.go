@@ -21,7 +21,7 @@ type entryPackage struct {
 	mirrorapi.PackageRange
 	entries [][]byte // in chunks
 	proof   []mtc.Hash
-	// compressedBundle, if not nil, is a gzip member that holds exactly the 256 entries.
+	// compressedBundle, if not nil, is a gzip member that contains exactly the 256 entries.
 	compressedBundle []byte
 
 	// hashEntries sets these. root is the hash of Subtree, unless that begins before the package.

@@ -22,7 +22,7 @@ import (
 // getFaultSizes covers the first write, a partial tile, a full tile, and sealed segments.
 func getFaultSizes() []uint64 { return []uint64{3, 5, 300, 1100, 1101} }
 
-// requireCosignedDurable cuts the power, and checks without help from the CA that the disk holds
+// requireCosignedDurable cuts the power, and checks without help from the CA that the disk stores
 // everything for which the CA has seen a cosignature.
 func requireCosignedDurable(t *testing.T, cluster *mirrortest.Cluster, m *mirrortest.Mirror) {
 	t.Helper()

@@ -21,7 +21,7 @@ const (
 	faultLogInterval = 10 * time.Second
 )
 
-// statusError is a refusal whose message may be shown to the client. Any other error is a fault of
+// statusError is a rejection whose message may be shown to the client. Any other error is a fault of
 // the mirror: it is logged, and the client gets a plain 503.
 type statusError struct {
 	statusCode int
@@ -46,11 +46,11 @@ func newTextResponse(body []byte) response {
 }
 
 func newErrorResponse(err error) response {
-	refusal, found := errors.AsType[*statusError](err)
+	rejection, found := errors.AsType[*statusError](err)
 	if !found {
-		refusal = &statusError{http.StatusServiceUnavailable, "the mirror's storage is unavailable"}
+		rejection = &statusError{http.StatusServiceUnavailable, "the mirror's storage is unavailable"}
 	}
-	return response{refusal.statusCode, mirrorapi.ContentTypeText, []byte(refusal.message + "\n")}
+	return response{rejection.statusCode, mirrorapi.ContentTypeText, []byte(rejection.message + "\n")}
 }
 
 // handlerFunc may set headers on its writer but must not write to it.
@@ -185,8 +185,8 @@ func (l *mirroredLog) handleStoredCheckpoint(http.ResponseWriter, *http.Request)
 	return newTextResponse(view.cosigned.withoutCosignature().Marshal()), view.checkLoaded()
 }
 
-// serveTile serves tiles even below the floor: they never change, so an old disk has none wrong.
-// A tile that such a disk lacks gets 503, because the mirror may have served it before.
+// serveTile serves tiles even below the minimum size: they never change, so an old disk has none wrong.
+// A tile that such a disk is missing gets 503, because the mirror may have served it before.
 func (l *mirroredLog) serveTile(writer http.ResponseWriter, request *http.Request) {
 	view := l.view.Load()
 	err := view.checkServing()

@@ -39,9 +39,9 @@ type mirroredLog struct {
 	announcedSize atomic.Uint64
 
 	// mutex serializes writes. It is never held while waiting for a client.
-	mutex     sync.Mutex
-	stateFile *stateFile // guarded by mutex
-	floor     *floor     // guarded by mutex; nil until known
+	mutex       sync.Mutex
+	stateFile   *stateFile   // guarded by mutex
+	minimumSize *minimumSize // guarded by mutex; nil until known
 
 	seals     *logstore.SealStore
 	sealMutex sync.Mutex // serializes addSeal
@@ -62,20 +62,20 @@ type logView struct {
 	// restart, and keeps a restored log from signing a second root for that size.
 	discarded *mtc.SignedCheckpoint
 
-	isFrozen       bool   // the current value of LogConfig.IsFrozen
-	isIncomplete   bool   // the store has lost entries of cosigned, and awaits their upload
-	floorError     error  // why the mirror is below its floor; once nil it stays nil
-	abandonedFloor uint64 // the size of a floor with isAbandoned, or 0
-	failure        error  // a storage error that recoverStorage has not yet overcome
+	isFrozen             bool   // the current value of LogConfig.IsFrozen
+	isIncomplete         bool   // the store has lost entries of cosigned, and awaits their upload
+	minimumSizeError     error  // why the mirror is below its minimum size; once nil it stays nil
+	abandonedMinimumSize uint64 // minimumSize.size if it isAbandoned, or 0
+	failure              error  // a storage error that recoverStorage has not yet overcome
 }
 
 // storage is an open tile store. Its identity marks a period in which all pending checkpoints
-// and stored entries are consistent: an upload or ticket from another period is refused.
+// and stored entries are consistent: an upload or ticket from another period is rejected.
 type storage struct {
 	store     *tilestore.Store
 	tiles     http.Handler
 	ticketKey ticketKey
-	// Damage in the first toleratedCount segments, which the CA has pruned, does not stop signatures.
+	// Corruption in the first toleratedCount segments, which the CA has pruned, does not stop signatures.
 	toleratedCount atomic.Uint64
 	repair         atomic.Pointer[uploadRepair] // nil outside RepairFromUpload
 }
@@ -93,7 +93,7 @@ func newMirroredLog(config *Config, logConfig LogConfig, subtreeLimiter *rate.Li
 	}
 	l.storeDirectory = newStoreDirectory(config, &logConfig, l.logger)
 	l.rejectionLogLimiter.Interval = faultLogInterval
-	l.view.Store(&logView{floorError: errFloorUnknown, failure: errNotLoaded, isFrozen: logConfig.IsFrozen})
+	l.view.Store(&logView{minimumSizeError: errMinimumSizeUnknown, failure: errNotLoaded, isFrozen: logConfig.IsFrozen})
 	return l
 }
 
@@ -257,22 +257,22 @@ func (v *logView) checkLoaded() error {
 	return nil
 }
 
-// checkServing returns nil if the mirror may present cosigned as its latest checkpoint. A frozen log can never reach its floor.
+// checkServing returns nil if the mirror may present cosigned as its latest checkpoint. A frozen log can never reach its minimum size.
 func (v *logView) checkServing() error {
-	if (v.isFrozen || errors.Is(v.floorError, errConfirmedByPeers)) && v.isLoaded && !v.isIncomplete {
+	if (v.isFrozen || errors.Is(v.minimumSizeError, errConfirmedByPeers)) && v.isLoaded && !v.isIncomplete {
 		return nil
 	}
 	return v.checkCurrent()
 }
 
 // checkCurrent returns nil if cosigned is the latest checkpoint that the mirror has ever signed,
-// and the mirror holds its entries.
+// and the mirror stores its entries.
 func (v *logView) checkCurrent() error {
 	switch {
 	case !v.isLoaded:
 		return v.failure
-	case v.floorError != nil:
-		return newStatusError(http.StatusServiceUnavailable, "catching up after a restart: %v", v.floorError)
+	case v.minimumSizeError != nil:
+		return newStatusError(http.StatusServiceUnavailable, "catching up after a restart: %v", v.minimumSizeError)
 	case v.isIncomplete:
 		return newStatusError(http.StatusServiceUnavailable, "catching up after damage to storage: %d of %d entries are present",
 			v.storage.store.Size(), v.cosigned.Size)
@@ -286,7 +286,7 @@ func (v *logView) checkCosigning() error {
 		return err
 	}
 	if v.storage != nil {
-		// No entry after such a bundle is durable. This comes first, because a seal turns it into a damaged segment.
+		// No entry after such a bundle is durable. This comes first, because a seal turns it into a corrupt segment.
 		if indexes := v.storage.store.Repairer.CorruptBundles(); len(indexes) > 0 {
 			return newStatusError(http.StatusServiceUnavailable, "repairing %d damaged bundles, from tile %d", len(indexes), indexes[0])
 		}

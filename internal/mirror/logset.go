@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// logSet holds the logs of a mirror. It is immutable.
+// logSet contains the logs of a mirror. It is immutable.
 type logSet struct {
 	ordered  []*mirroredLog // in the order of their configurations
 	byOrigin map[string]*mirroredLog
@@ -28,7 +28,7 @@ func (m *Mirror) findLog(origin string) (*mirroredLog, error) {
 }
 
 // SetLogs replaces the logs that the mirror accepts. It opens added ones, closes removed ones and leaves their files, and freezes or
-// unfreezes the others without an interruption. A log below its floor is opened again, so that it uses its new sources and peers.
+// unfreezes the others without an interruption. A log below its minimum size is opened again, so that it uses its new sources and peers.
 // After an error nothing has changed.
 func (m *Mirror) SetLogs(configs []LogConfig) error {
 	m.setMutex.Lock()
@@ -81,14 +81,14 @@ func (m *Mirror) SetLogs(configs []LogConfig) error {
 }
 
 // needsReopening reports whether the log must be opened again for config to take effect. A log that serves reads without
-// its floor stays open, unless config changes how the floor is obtained. A log that was opened as frozen never asks for it.
+// its minimum size stays open, unless config changes how the minimum size is obtained. A log that was opened as frozen never asks for it.
 func (l *mirroredLog) needsReopening(config LogConfig) bool {
 	view := l.view.Load()
 	if l.JoinIndex != config.JoinIndex {
 		return true
 	}
-	isFloorQueryChanged := l.IsFrozen || l.FloorFromCheckpoint != config.FloorFromCheckpoint || !slices.Equal(l.URLs, config.URLs)
-	return view.floorError != nil && !config.IsFrozen && (isFloorQueryChanged || view.checkServing() != nil)
+	isQueryChanged := l.IsFrozen || l.FloorFromCheckpoint != config.FloorFromCheckpoint || !slices.Equal(l.URLs, config.URLs)
+	return view.minimumSizeError != nil && !config.IsFrozen && (isQueryChanged || view.checkServing() != nil)
 }
 
 func (l *mirroredLog) setFrozen(isFrozen bool) {

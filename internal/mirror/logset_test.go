@@ -23,7 +23,7 @@ func TestReloadCorrectsTheSourceOfALogThatItsPeersHaveConfirmed(t *testing.T) {
 	restarted.Start()
 	cluster.Run(10 * time.Second)
 	if status := restarted.Server.Status().Logs[0]; !status.IsServing || status.Reason == "" {
-		t.Fatalf("the status is %+v, expected a log that serves reads without its floor", status)
+		t.Fatalf("the status is %+v, expected a log that serves reads without its minimum size", status)
 	}
 	testutil.RequireNoError(t, restarted.Server.SetLogs([]mirror.LogConfig{corrected}))
 	cluster.Run(time.Minute)

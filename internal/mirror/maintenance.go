@@ -73,12 +73,12 @@ func (s MaintainedStore) AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefi
 func (s MaintainedStore) GetAbandonedMinimumSize() uint64 {
 	logs := s.mirror.listLogs()
 	view, laterLogs := s.log.view.Load(), logs[slices.Index(logs, s.log)+1:]
-	if view.floorError == nil || !slices.ContainsFunc(laterLogs, func(later *mirroredLog) bool {
+	if view.minimumSizeError == nil || !slices.ContainsFunc(laterLogs, func(later *mirroredLog) bool {
 		return later.Verifier.ID() == s.log.Verifier.ID() && later.view.Load().getPendingSize() > 0
 	}) {
 		return 0
 	}
-	return view.abandonedFloor
+	return view.abandonedMinimumSize
 }
 
 // CosignCheckpoint implements maintenance.Mirror.
@@ -107,7 +107,7 @@ func (s MaintainedStore) advancePendingToStored(checkpoint *mtc.SignedCheckpoint
 		return nil, err
 	}
 	view.setPending(checkpoint)
-	// Recovery: after a crash the mirror is still below its floor, so maintenance calls again.
+	// Recovery: after a crash the mirror is still below its minimum size, so maintenance calls again.
 	return view.storage, s.log.saveView(view)
 }
 
@@ -118,12 +118,12 @@ func (s MaintainedStore) TolerateCorruption(segmentCount uint64) {
 	}
 }
 
-// listBlockingSegments returns the damaged segments that must be repaired before the mirror signs.
+// listBlockingSegments returns the corrupt segments that must be repaired before the mirror signs.
 func (s *storage) listBlockingSegments() []uint64 {
 	return slices.DeleteFunc(s.store.Repairer.CorruptSegments(), func(number uint64) bool { return number < s.toleratedCount.Load() })
 }
 
-// isExpired reports whether the error of a read concerns only entries that the mirror need not hold.
+// isExpired reports whether the error of a read concerns only entries that the mirror need not store.
 func (s *storage) isExpired(err error) bool {
 	corrupt, isCorrupt := errors.AsType[*tilestore.CorruptSegmentError](err)
 	return errors.Is(err, tilestore.ErrPruned) || isCorrupt && corrupt.Number < s.toleratedCount.Load()

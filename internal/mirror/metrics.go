@@ -52,7 +52,7 @@ func newMetrics(registerer prometheus.Registerer, mirror *Mirror) *metrics {
 	})
 	logs.addGauge("mtca_mirror_cosigned_size", "Tree size of the mirror checkpoint.", func(s LogStatus) uint64 { return s.CosignedSize })
 	logs.addGauge("mtca_mirror_pending_size", "Tree size of the pending checkpoint.", func(s LogStatus) uint64 { return s.PendingSize })
-	logs.addGauge("mtca_mirror_next_entry", "Index of the first entry that the mirror lacks.", func(s LogStatus) uint64 { return s.NextEntry })
+	logs.addGauge("mtca_mirror_next_entry", "Index of the first entry that the mirror is missing.", func(s LogStatus) uint64 { return s.NextEntry })
 	if registerer != nil {
 		registerer.MustRegister(logs)
 	}

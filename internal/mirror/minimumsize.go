@@ -16,48 +16,48 @@ import (
 )
 
 const (
-	minFloorRetryDelay = 50 * time.Millisecond
-	maxFloorRetryDelay = 500 * time.Millisecond
-	// floorRefreshInterval separates the queries of a mirror that has a floor, and is below it.
-	floorRefreshInterval = 2 * time.Second
-	// floorWarningAttempt is the failed query that is logged; earlier ones are normal at start-up.
-	floorWarningAttempt = 20
+	minQueryRetryDelay = 50 * time.Millisecond
+	maxQueryRetryDelay = 500 * time.Millisecond
+	// minimumSizeRefreshInterval separates the queries of a mirror that has a minimum size, and is below it.
+	minimumSizeRefreshInterval = 2 * time.Second
+	// queryWarningAttempt is the failed query that is logged; earlier ones are normal at start-up.
+	queryWarningAttempt = 20
 )
 
 var (
-	errFloorUnknown = errors.New("waiting for the log's operator to report its size, or for a peer")
-	// errConfirmedByPeers replaces errFloorUnknown once the mirror may serve reads (confirmCheckpoint).
-	errConfirmedByPeers = fmt.Errorf("%w; serving the checkpoint that the peers have confirmed", errFloorUnknown)
+	errMinimumSizeUnknown = errors.New("waiting for the log's operator to report its size, or for a peer")
+	// errConfirmedByPeers replaces errMinimumSizeUnknown once the mirror may serve reads (confirmCheckpoint).
+	errConfirmedByPeers = fmt.Errorf("%w; serving the checkpoint that the peers have confirmed", errMinimumSizeUnknown)
 )
 
-// floor is what a restarted mirror must hold before it signs. It has only ever signed checkpoints
+// minimumSize is the tree that a restarted mirror must reach before it signs. It has only ever signed checkpoints
 // that the log signed first, so a size that is read after the restart covers all of them.
-type floor struct {
+type minimumSize struct {
 	size        uint64
 	checkpoints []mtc.Checkpoint // signed by the log and published by others; none exceeds size
 	// isAbandoned means that size is beyond a later sealed size, so only a peer can supply the entries.
 	isAbandoned bool
 }
 
-func (f *floor) addCheckpoint(checkpoint *mtc.SignedCheckpoint) {
+func (m *minimumSize) addCheckpoint(checkpoint *mtc.SignedCheckpoint) {
 	if checkpoint != nil && checkpoint.Size > 0 {
-		f.size, f.checkpoints = max(f.size, checkpoint.Size), append(f.checkpoints, checkpoint.Checkpoint)
+		m.size, m.checkpoints = max(m.size, checkpoint.Size), append(m.checkpoints, checkpoint.Checkpoint)
 	}
 }
 
-// check returns nil if the first size entries of the view's storage reach the floor.
-func (f *floor) check(view *logView, size uint64) error {
-	if size < f.size {
-		return fmt.Errorf("the mirror has size %d, below its floor of %d", size, f.size)
+// check returns nil if the first size entries of the view's storage reach the minimum size.
+func (m *minimumSize) check(view *logView, size uint64) error {
+	if size < m.size {
+		return fmt.Errorf("the mirror has size %d, below its floor of %d", size, m.size)
 	}
 	storage := view.storage
-	for _, checkpoint := range f.checkpoints {
+	for _, checkpoint := range m.checkpoints {
 		// All that the mirror may have forgotten extends its cosigned checkpoint, so it need not wait for the archive.
 		if checkpoint.Size < view.getCosignedSize() && storage.store.IsRootArchived(checkpoint.Size) {
 			continue
 		}
 		if err := checkRoot(storage.store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
-			return fmt.Errorf("the log has signed another branch, which a peer holds: %w", err)
+			return fmt.Errorf("the log has signed another branch, which a peer stores: %w", err)
 		} else if err != nil && !storage.isExpired(err) { // A stale peer may be below the minimum index.
 			return fmt.Errorf("the stored root of size %d is unreadable", checkpoint.Size)
 		}
@@ -65,7 +65,7 @@ func (f *floor) check(view *logView, size uint64) error {
 	return nil
 }
 
-// minimumSizeResolver determines the floor of a log that has just been opened, from its sources and peers.
+// minimumSizeResolver determines the minimum size of a log that has just been opened, from its sources and peers.
 type minimumSizeResolver struct {
 	loop  eventloop.Loop
 	log   *mirroredLog
@@ -77,19 +77,19 @@ func newMinimumSizeResolver(log *mirroredLog) *minimumSizeResolver {
 	return &minimumSizeResolver{loop: log.config.Loop, log: log, peers: peers}
 }
 
-// query asks the log's sources in turn until one answers. It runs on the loop.
+// query asks the log's sources in turn until one responds. It runs on the loop.
 func (r *minimumSizeResolver) query(attempt int) {
-	if r.log.view.Load().floorError == nil {
+	if r.log.view.Load().minimumSizeError == nil {
 		return // overridden or closed
 	}
 	retry := func(err error) {
 		if attempt == 0 {
 			r.confirmCheckpoint()
 		}
-		if attempt == floorWarningAttempt {
-			r.log.logger.Warn("cannot determine the floor; retrying", "error", err)
+		if attempt == queryWarningAttempt {
+			r.log.logger.Warn("cannot determine the minimum size; retrying", "error", err)
 		}
-		r.loop.After(min(minFloorRetryDelay*time.Duration(1+attempt), maxFloorRetryDelay), func() { r.query(attempt + 1) })
+		r.loop.After(min(minQueryRetryDelay*time.Duration(1+attempt), maxQueryRetryDelay), func() { r.query(attempt + 1) })
 	}
 	source := r.log.Sources[attempt%len(r.log.Sources)]
 	if r.log.FloorFromCheckpoint {
@@ -98,13 +98,13 @@ func (r *minimumSizeResolver) query(attempt int) {
 				retry(err)
 				return
 			}
-			r.queryPendingCheckpoints(make(peerResponses), func(result *floor) {
-				if err != nil && result.size > 0 { // A bucket's 403 for a missing key is credible only for a log that no mirror holds.
+			r.queryPendingCheckpoints(make(peerResponses), func(result *minimumSize) {
+				if err != nil && result.size > 0 { // A bucket's 403 for a missing key is credible only for a log that no mirror stores.
 					retry(err)
 					return
 				}
 				result.addCheckpoint(published)
-				r.loop.Go(func() { r.log.setFloor(result) }, func() {})
+				r.loop.Go(func() { r.log.setMinimumSize(result) }, func() {})
 			})
 		})
 		return
@@ -115,8 +115,8 @@ func (r *minimumSizeResolver) query(attempt int) {
 			return
 		}
 		// The log has ruled out its own rollback before it signed size, so peers that do not respond are skipped.
-		answers := make(peerResponses)
-		r.peers.query(answers, r.peers.fetchCosignedCheckpoint, func() { r.refresh(r.peers.mergeResponses(answers, size), 0) })
+		responses := make(peerResponses)
+		r.peers.query(responses, r.peers.fetchCosignedCheckpoint, func() { r.refresh(r.peers.mergeResponses(responses, size), 0) })
 	})
 }
 
@@ -129,9 +129,9 @@ func (r *minimumSizeResolver) fetchSealedSize(source mirrorclient.Transport, don
 	mirrorclient.FetchSealedSize(r.loop, source, r.log.SourcePath, r.log.Origin, r.log.Verifier, nonce, done)
 }
 
-// refresh sets the floor to current, and lowers it if the sealed size falls before the mirror reaches it. That happens
-// if the log loses a seal that it never signed. Every answer since the start is an equally valid floor. It runs on the loop.
-func (r *minimumSizeResolver) refresh(current *floor, attempt int) {
+// refresh sets the minimum size to current, and lowers it if the sealed size falls before the mirror reaches it. That happens
+// if the log loses a seal that it never signed. Every response since the start is an equally valid minimum size. It runs on the loop.
+func (r *minimumSizeResolver) refresh(current *minimumSize, attempt int) {
 	onResponse := func(sealedSize uint64, err error) {
 		next := *current
 		if err == nil {
@@ -143,99 +143,99 @@ func (r *minimumSizeResolver) refresh(current *floor, attempt int) {
 		}
 		r.refresh(&next, attempt+1)
 	}
-	r.loop.Go(func() { r.log.setFloor(current) }, func() {
-		r.loop.After(floorRefreshInterval, func() {
-			if r.log.view.Load().floorError != nil {
+	r.loop.Go(func() { r.log.setMinimumSize(current) }, func() {
+		r.loop.After(minimumSizeRefreshInterval, func() {
+			if r.log.view.Load().minimumSizeError != nil {
 				r.fetchSealedSize(r.log.Sources[attempt%len(r.log.Sources)], onResponse)
 			}
 		})
 	})
 }
 
-// confirmCheckpoint lets the mirror serve reads before it knows its floor, once a peer quorum serves no checkpoint beyond its
-// own or on another branch. It permits no signature. It runs on the loop, and repeats while the floor is unknown.
+// confirmCheckpoint lets the mirror serve reads before it knows its minimum size, once a peer quorum serves no checkpoint beyond its
+// own or on another branch. It permits no signature. It runs on the loop, and repeats while the minimum size is unknown.
 func (r *minimumSizeResolver) confirmCheckpoint() {
 	isUnconfirmed := func(view *logView) bool {
-		return errors.Is(view.floorError, errFloorUnknown) && !errors.Is(view.floorError, errConfirmedByPeers)
+		return errors.Is(view.minimumSizeError, errMinimumSizeUnknown) && !errors.Is(view.minimumSizeError, errConfirmedByPeers)
 	}
 	if len(r.peers.transports) < minConfirmingPeerCount || !isUnconfirmed(r.log.view.Load()) {
 		return
 	}
-	answers := make(peerResponses)
-	r.peers.query(answers, r.peers.fetchCosignedCheckpoint, func() {
+	responses := make(peerResponses)
+	r.peers.query(responses, r.peers.fetchCosignedCheckpoint, func() {
 		r.loop.Go(func() {
 			r.log.mutex.Lock()
 			defer r.log.mutex.Unlock()
-			view, served := *r.log.view.Load(), r.peers.mergeResponses(answers, 0)
+			view, served := *r.log.view.Load(), r.peers.mergeResponses(responses, 0)
 			if isUnconfirmed(&view) && view.isLoaded && !view.isIncomplete &&
-				r.peers.checkQuorum(answers, max(served.size, view.getPendingSize()) > 0) == nil && served.check(&view, view.getCosignedSize()) == nil {
-				view.floorError = errConfirmedByPeers
+				r.peers.checkQuorum(responses, max(served.size, view.getPendingSize()) > 0) == nil && served.check(&view, view.getCosignedSize()) == nil {
+				view.minimumSizeError = errConfirmedByPeers
 				r.log.view.Store(&view)
 			}
-		}, func() { r.loop.After(floorRefreshInterval, r.confirmCheckpoint) })
+		}, func() { r.loop.After(minimumSizeRefreshInterval, r.confirmCheckpoint) })
 	})
 }
 
-// queryPendingCheckpoints calls done with the floor of the pending checkpoints of all peers, or else of a peer quorum. It adds
+// queryPendingCheckpoints calls done with the minimum size of the pending checkpoints of all peers, or else of a peer quorum. It adds
 // the mirror's own, which covers a cosignature that was lost with the newest slot of the state file. It runs on the loop.
-func (r *minimumSizeResolver) queryPendingCheckpoints(answers peerResponses, done func(*floor)) {
-	r.peers.query(answers, r.peers.fetchPendingCheckpoint, func() {
-		view, result := r.log.view.Load(), r.peers.mergeResponses(answers, 0)
-		if view.floorError == nil {
+func (r *minimumSizeResolver) queryPendingCheckpoints(responses peerResponses, done func(*minimumSize)) {
+	r.peers.query(responses, r.peers.fetchPendingCheckpoint, func() {
+		view, result := r.log.view.Load(), r.peers.mergeResponses(responses, 0)
+		if view.minimumSizeError == nil {
 			return // overridden or closed
 		}
 		result.addCheckpoint(view.pending)
 		err := view.checkLoaded()
-		if err == nil && len(answers) < len(r.peers.transports) {
-			err = r.peers.checkQuorum(answers, result.size > 0)
+		if err == nil && len(responses) < len(r.peers.transports) {
+			err = r.peers.checkQuorum(responses, result.size > 0)
 		}
 		if err == nil {
 			done(result)
 			return
 		}
-		r.log.rejectionLogLimiter.Do(func() { r.log.logger.Warn("cannot determine the floor; retrying", "error", err) })
+		r.log.rejectionLogLimiter.Do(func() { r.log.logger.Warn("cannot determine the minimum size; retrying", "error", err) })
 		for index := range r.peers.transports {
-			if answers[index] == nil {
-				delete(answers, index) // The log may upload to that peer meanwhile.
+			if responses[index] == nil {
+				delete(responses, index) // The log may upload to that peer meanwhile.
 			}
 		}
-		r.loop.After(maxFloorRetryDelay, func() { r.queryPendingCheckpoints(answers, done) })
+		r.loop.After(maxQueryRetryDelay, func() { r.queryPendingCheckpoints(responses, done) })
 	})
 }
 
-func (l *mirroredLog) setFloor(floor *floor) {
+func (l *mirroredLog) setMinimumSize(minimum *minimumSize) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.floor = floor
+	l.minimumSize = minimum
 	view := *l.view.Load()
-	l.updateFloorStatusAtCosigned(&view)
-	if view.abandonedFloor = 0; floor.isAbandoned {
-		view.abandonedFloor = floor.size
+	l.updateMinimumSizeStatusAtCosigned(&view)
+	if view.abandonedMinimumSize = 0; minimum.isAbandoned {
+		view.abandonedMinimumSize = minimum.size
 	}
 	l.view.Store(&view)
-	if floor.isAbandoned && view.storage == nil && view.failure == nil {
+	if minimum.isAbandoned && view.storage == nil && view.failure == nil {
 		_ = l.saveView(view) // No upload will create the store. After a failure, the next refresh tries again.
 	}
 }
 
-// updateFloorStatusAtCosigned checks the floor against what the mirror has already cosigned. The
+// updateMinimumSizeStatusAtCosigned checks the minimum size against what the mirror has already cosigned. The
 // caller holds mutex.
-func (l *mirroredLog) updateFloorStatusAtCosigned(view *logView) {
+func (l *mirroredLog) updateMinimumSizeStatusAtCosigned(view *logView) {
 	if view.isIncomplete || !view.isLoaded {
-		l.updateFloorStatus(view, 0)
+		l.updateMinimumSizeStatus(view, 0)
 	} else {
-		l.updateFloorStatus(view, view.getCosignedSize())
+		l.updateMinimumSizeStatus(view, view.getCosignedSize())
 	}
 }
 
-// updateFloorStatus checks the floor against the first size entries. The caller holds mutex.
-func (l *mirroredLog) updateFloorStatus(view *logView, size uint64) {
-	previous := view.floorError
-	if previous == nil || l.floor == nil {
+// updateMinimumSizeStatus checks the minimum size against the first size entries. The caller holds mutex.
+func (l *mirroredLog) updateMinimumSizeStatus(view *logView, size uint64) {
+	previous := view.minimumSizeError
+	if previous == nil || l.minimumSize == nil {
 		return
 	}
-	view.floorError = l.floor.check(view, size)
-	if errors.Is(view.floorError, tilestore.ErrConflict) && !errors.Is(previous, tilestore.ErrConflict) {
-		l.logger.Error("not cosigning", "error", view.floorError)
+	view.minimumSizeError = l.minimumSize.check(view, size)
+	if errors.Is(view.minimumSizeError, tilestore.ErrConflict) && !errors.Is(previous, tilestore.ErrConflict) {
+		l.logger.Error("not cosigning", "error", view.minimumSizeError)
 	}
 }

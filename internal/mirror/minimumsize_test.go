@@ -38,7 +38,7 @@ func TestRestartedMirrorSignsNothingBelowMinimumSize(t *testing.T) {
 	c.cluster.Heal()
 	requireRejections("size 100, below its floor of 600")
 
-	// An upload below the floor is stored, but a signature on it would follow a larger one.
+	// An upload below the minimum size is stored, but a signature on it would follow a larger one.
 	c.addCheckpoint(100, 300)
 	requireStatus(t, c.addEntries(100, 300), http.StatusServiceUnavailable, "size 300, below its floor of 600")
 	c.cosign(300, 600)
@@ -120,7 +120,7 @@ func TestOverrideFloorEndsTheWait(t *testing.T) {
 	c.mirror.Restart(c.mirror.Disk)
 	c.cluster.Run(time.Minute)
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "")
-	if err := c.mirror.Server.OverrideFloor(c.log.Origin); err != nil {
+	if err := c.mirror.Server.OverrideMinimumSizes(c.log.Origin); err != nil {
 		t.Fatal(err)
 	}
 	c.mirror.Audit(100)
@@ -217,10 +217,10 @@ func TestOverrideFloorAppliesOnlyToNamedLogs(t *testing.T) {
 	c.log.Seal(600)
 	c.mirror.Restart(c.mirror.Disk)
 	c.cluster.Run(time.Second)
-	if err := c.mirror.Server.OverrideFloor(); err == nil || !strings.Contains(err.Error(), c.log.Origin) {
+	if err := c.mirror.Server.OverrideMinimumSizes(); err == nil || !strings.Contains(err.Error(), c.log.Origin) {
 		t.Errorf("override without an origin: %v, expected an error that lists the logs", err)
 	}
-	if err := c.mirror.Server.OverrideFloor(otherOrigin); err != nil {
+	if err := c.mirror.Server.OverrideMinimumSizes(otherOrigin); err != nil {
 		t.Fatal(err)
 	}
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 600")
@@ -244,7 +244,7 @@ func TestFloorFromCheckpointIncludesEveryPendingCheckpoint(t *testing.T) {
 	cluster.Run(time.Minute)
 	requireStatus(t, restarted.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 600")
 
-	// This is the state after the loss of the newest slot, which held a cosignature for size 300.
+	// This is the state after the loss of the newest slot, which contained a cosignature for size 300.
 	c := newClient(t, 300)
 	c.mirror.Configure = restarted.Configure
 	c.addCheckpoint(0, 300)

@@ -1,9 +1,3 @@
-// Package mirror is a cosigning mirror (c2sp.org/tlog-mirror): it checks, stores, cosigns and
-// serves copies of transparency logs.
-//
-// A mirror signs only what it has verified and synchronized to disk. After a restart it cannot
-// tell whether that disk is old, so it signs nothing until it holds everything that it may have
-// signed before (minimumsize.go).
 package mirror
 
 import (
@@ -34,15 +28,15 @@ const pathReady = "/ready"
 
 // Config configures a Mirror.
 type Config struct {
-	// Loop supplies the clock, and runs the floor queries and the recovery of storage.
+	// Loop supplies the clock, and runs the minimum size queries and the recovery of storage.
 	Loop       eventloop.Loop
 	FS         vfs.FS
-	Directory  string // exists durably; holds one directory per log
+	Directory  string // exists durably; contains one directory per log
 	Signer     *mtc.Signer
 	Logs       []LogConfig
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // may be nil
-	// Random supplies the nonces of floor queries, on the loop. Nil means crypto/rand.
+	// Random supplies the nonces of minimum size queries, on the loop. Nil means crypto/rand.
 	Random io.Reader
 }
 
@@ -81,7 +75,7 @@ type Mirror struct {
 	isMeasuringDisk bool // used on the loop only
 }
 
-// New opens the logs that config.Directory holds and starts to determine their floors. A log
+// New opens the logs that config.Directory contains and starts to determine their minimum sizes. A log
 // whose storage fails is retried in the background, and Status gives the reason.
 func New(config Config) (*Mirror, error) {
 	m := &Mirror{config: config}
@@ -169,7 +163,7 @@ func (m *Mirror) Status() Status {
 	return status
 }
 
-// GetStore returns the tile store of a log, or nil while it has none, for the repair of damaged
+// GetStore returns the tile store of a log, or nil while it has none, for the repair of corrupt
 // segments. The mirror cosigns nothing while one is known, and may close and replace the store.
 func (m *Mirror) GetStore(origin string) *tilestore.Store {
 	if log, err := m.findLog(origin); err == nil {

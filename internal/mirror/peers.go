@@ -14,15 +14,15 @@ import (
 // of those sets: 3 of 4 peers. It has two uses (journal/mirror-peer-quorum.md).
 //
 //   - Reads while the log's sources are unreachable. Only peers that serve their own checkpoint count, and those have passed
-//     a floor or this check themselves. So the result holds however many mirrors have old disks.
-//   - The floor with FloorFromCheckpoint. Peers count even below their floors, or two restarted mirrors would wait for each other
+//     a minimum size or this check themselves. So the result is valid however many mirrors have old disks.
+//   - The minimum size with FloorFromCheckpoint. Peers count even below their minimum sizes, or two restarted mirrors would wait for each other
 //     while a third is down. A conflicting cosignature then needs the log to fork, and to hide its first checkpoint, while every
-//     peer that holds it has an old disk too, or is one of those that the quorum omits.
+//     peer that stores it has an old disk too, or is one of those that the quorum omits.
 
 // minConfirmingPeerCount keeps an empty or incomplete list of peers from confirming anything.
 const minConfirmingPeerCount = 2
 
-// peerResponses holds, by index in Peers, the checkpoint of each peer that has responded. nil means that the peer has none.
+// peerResponses contains, by index in Peers, the checkpoint of each peer that has responded. nil means that the peer has none.
 type peerResponses map[int]*mtc.SignedCheckpoint
 
 type peerQuery func(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error))
@@ -36,8 +36,8 @@ type peerSet struct {
 	verifier   *mtc.Verifier
 }
 
-// query runs query for all peers that answers lacks, adds the results, and then calls done. It runs on the loop.
-func (p *peerSet) query(answers peerResponses, query peerQuery, done func()) {
+// query runs query for all peers that are not in responses, adds the results, and then calls done. It runs on the loop.
+func (p *peerSet) query(responses peerResponses, query peerQuery, done func()) {
 	remaining := 1
 	finishOne := func() {
 		if remaining--; remaining == 0 {
@@ -45,13 +45,13 @@ func (p *peerSet) query(answers peerResponses, query peerQuery, done func()) {
 		}
 	}
 	for index, peer := range p.transports {
-		if _, hasResponded := answers[index]; hasResponded {
+		if _, hasResponded := responses[index]; hasResponded {
 			continue
 		}
 		remaining++
 		query(peer, func(checkpoint *mtc.SignedCheckpoint, err error) {
 			if err == nil {
-				answers[index] = checkpoint
+				responses[index] = checkpoint
 			}
 			finishOne()
 		})
@@ -78,20 +78,20 @@ func (p *peerSet) fetchPendingCheckpoint(peer mirrorclient.Transport, done func(
 	})
 }
 
-// mergeResponses returns the floor of answers, with at least size.
-func (p *peerSet) mergeResponses(answers peerResponses, size uint64) *floor {
-	merged := &floor{size: size}
+// mergeResponses returns the minimum size of responses, with at least size.
+func (p *peerSet) mergeResponses(responses peerResponses, size uint64) *minimumSize {
+	merged := &minimumSize{size: size}
 	for index := range p.transports {
-		merged.addCheckpoint(answers[index])
+		merged.addCheckpoint(responses[index])
 	}
 	return merged
 }
 
-// checkQuorum returns nil if answers has a peer quorum. In a log that isUsed, a peer without a checkpoint does not
+// checkQuorum returns nil if responses has a peer quorum. In a log that isUsed, a peer without a checkpoint does not
 // count, because a gateway may have responded in its place.
-func (p *peerSet) checkQuorum(answers peerResponses, isUsed bool) error {
+func (p *peerSet) checkQuorum(responses peerResponses, isUsed bool) error {
 	mirrorCount, responseCount := len(p.transports)+1, 0
-	for _, checkpoint := range answers {
+	for _, checkpoint := range responses {
 		if checkpoint != nil || !isUsed {
 			responseCount++
 		}

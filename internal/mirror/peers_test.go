@@ -27,7 +27,7 @@ func TestMirrorThatRestartsWithoutTheCAServesWhatAPeerQuorumConfirms(t *testing.
 	cluster.Seal(900)
 	cluster.Run(time.Minute)
 	if status := restarted.GetStatus(); status.CosignedSize != 600 || !status.IsServing || restarted.Server.Status().Ready {
-		t.Fatalf("status is %+v, expected reads and no cosignature without a floor", status)
+		t.Fatalf("status is %+v, expected reads and no cosignature without a minimum size", status)
 	}
 	cluster.Heal()
 	restarted.WaitForResult(900)
@@ -74,7 +74,7 @@ func startPartlyRolledBackCluster(t *testing.T, states string, beforeRestarts fu
 	return cluster
 }
 
-func takeFloorsFromCheckpoints(cluster *mirrortest.Cluster) {
+func takeMinimumSizesFromCheckpoints(cluster *mirrortest.Cluster) {
 	for _, m := range cluster.Mirrors {
 		m.Configure = func(config *mirror.Config) { config.Logs[0].FloorFromCheckpoint = true }
 	}
@@ -84,7 +84,7 @@ func takeFloorsFromCheckpoints(cluster *mirrortest.Cluster) {
 func TestMirrorsOfAnotherCARestartWhileOneIsDead(t *testing.T) {
 	for _, states := range []string{"rrdcc", "rrrrd", "oedcc"} {
 		t.Run(states, func(t *testing.T) {
-			cluster := startPartlyRolledBackCluster(t, states, takeFloorsFromCheckpoints)
+			cluster := startPartlyRolledBackCluster(t, states, takeMinimumSizesFromCheckpoints)
 			cluster.Seal(900)
 			cluster.Mirrors[0].WaitForResult(900)
 			cluster.Mirrors[1].WaitForResult(900)
@@ -97,7 +97,7 @@ func TestMirrorOnAnOldDiskCosignsNoForkOfAnotherCA(t *testing.T) {
 	for _, states := range []string{"ocdll", "oddll", "oocll", "oodcl", "oedcl", "ooooc"} {
 		t.Run(states, func(t *testing.T) {
 			cluster := startPartlyRolledBackCluster(t, states, func(cluster *mirrortest.Cluster) {
-				takeFloorsFromCheckpoints(cluster)
+				takeMinimumSizesFromCheckpoints(cluster)
 				forked := cluster.Log.Fork(100)
 				forked.Seal(100)
 				cluster.RestartCA(forked)
@@ -119,7 +119,7 @@ func (s statusTransport) Send(_ *mirrorclient.Request, done func(*mirrorclient.R
 	done(&mirrorclient.Response{StatusCode: s.statusCode}, nil)
 }
 
-func TestBucketsWithoutACheckpointGiveAFloorOnlyForAnUnusedLog(t *testing.T) {
+func TestBucketsWithoutACheckpointGiveAMinimumSizeOnlyForAnUnusedLog(t *testing.T) {
 	c := newClient(t, 100)
 	c.mirror.Configure = func(config *mirror.Config) {
 		log, bucket := &config.Logs[0], []mirrorclient.Transport{statusTransport{http.StatusForbidden}}

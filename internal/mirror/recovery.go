@@ -12,7 +12,7 @@ import (
 
 const (
 	storeName = "tiles"
-	// discardedStoreName holds the last store that was replaced, for the operator to examine.
+	// discardedStoreName is the directory of the last store that was replaced, for the operator to examine.
 	discardedStoreName = "tiles.discarded"
 )
 
@@ -39,7 +39,7 @@ func (l *mirroredLog) recoverStorage() {
 			_ = l.recordFailure(err)
 			return
 		}
-		l.updateFloorStatusAtCosigned(&view)
+		l.updateMinimumSizeStatusAtCosigned(&view)
 		loaded := view
 		l.view.Store(&loaded) // reads work even if the writes below fail
 	}
@@ -68,7 +68,7 @@ func (l *mirroredLog) unloadDeletedStore(view logView, cause error) {
 }
 
 // load reads the log's directory, if it exists, into view. The state file is read only once:
-// afterwards memory is the better copy, and an older state would not be covered by the floor.
+// afterwards memory is the better copy, and an older state would not be covered by the minimum size.
 func (l *mirroredLog) load(view *logView) (err error) {
 	stateFile := l.stateFile
 	if stateFile == nil {

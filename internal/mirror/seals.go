@@ -41,12 +41,12 @@ func (l *mirroredLog) addSeal(signed *mirrorapi.SignedSeal) error {
 	}
 	others := slices.DeleteFunc(slices.Clone(trees), func(tree sequencerapi.SealedTree) bool { return tree == added || tree.Size <= signed.CertifiedSize })
 	if len(others) >= mirrorapi.MaxSeals {
-		return newStatusError(http.StatusTooManyRequests, "the mirror holds %d seals beyond size %d", len(others), signed.CertifiedSize)
+		return newStatusError(http.StatusTooManyRequests, "the mirror stores %d seals beyond size %d", len(others), signed.CertifiedSize)
 	}
 	return l.seals.Add(&sequencerapi.SealRecord{Tree: added, CertifiedSize: signed.CertifiedSize, Signature: signed.Signature})
 }
 
-// handleSeals omits a damaged seal, whose signature is lost, and one that has just become obsolete.
+// handleSeals omits a corrupt seal, whose signature is lost, and one that has just become obsolete.
 func (l *mirroredLog) handleSeals(http.ResponseWriter, *http.Request) (response, error) {
 	trees, err := l.seals.List()
 	var body []byte

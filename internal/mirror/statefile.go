@@ -44,8 +44,8 @@ type stateFile struct {
 	isDirectorySynced bool
 }
 
-// openStateFile returns the state in the newest intact slot. Damage to a slot has the effect of an
-// old disk, which the floor covers.
+// openStateFile returns the state in the newest intact slot. Corruption of a slot has the effect of an
+// old disk, which the minimum size covers.
 func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*stateFile, durableState, error) {
 	f := &stateFile{fs: fileSystem, directory: directory}
 	var newest durableState
@@ -62,7 +62,7 @@ func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*s
 		sequence, state, err := parseStateSlot(slot)
 		switch {
 		case errors.Is(err, errCorruptSlot):
-			logger.Warn("ignoring an incomplete or damaged slot of the state file", "path", f.getPath())
+			logger.Warn("ignoring an incomplete or corrupt slot of the state file", "path", f.getPath())
 		case err != nil:
 			return nil, newest, fmt.Errorf("%s: %w", f.getPath(), err)
 		case sequence > f.sequence:
@@ -78,9 +78,9 @@ func (f *stateFile) isDeleted() bool {
 	return f.sequence > 0 && durablefile.IsMissing(f.fs, f.getPath())
 }
 
-// write makes state durable. The directory exists, because it holds the tile store.
+// write makes state durable. The directory exists, because it contains the tile store.
 //
-// Recovery: an interrupted or failed write damages only the older slot, and a retry overwrites
+// Recovery: an interrupted or failed write corrupts only the older slot, and a retry overwrites
 // that slot entirely.
 func (f *stateFile) write(state durableState) error {
 	if f.isDeleted() {

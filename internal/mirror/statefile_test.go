@@ -29,7 +29,7 @@ func buildLargestState() durableState {
 	}
 }
 
-// A later version must not be mistaken for damage, which would be overwritten.
+// A later version must not be mistaken for corruption, which would be overwritten.
 func TestSlotOfLaterVersionIsAnError(t *testing.T) {
 	if _, _, err := parseStateSlot(buildSlot([]byte{0, 2})); err == nil || !strings.Contains(err.Error(), "version is 2") {
 		t.Fatalf("error is %v", err)

@@ -29,7 +29,7 @@ func (d *storeDirectory) open() (*tilestore.Store, error) {
 func (d *storeDirectory) openVerified(cosigned *cosignedCheckpoint) (*tilestore.Store, error) {
 	store, err := d.open()
 	if err == nil && cosigned != nil && store.MinimumIndex() <= cosigned.Size && cosigned.Size <= store.Size() {
-		// A damaged segment is repaired later, and blocks signatures until then.
+		// A corrupt segment is repaired later, and blocks signatures until then.
 		err = checkRoot(store, cosigned.Checkpoint)
 		if _, isCorrupt := errors.AsType[*tilestore.CorruptSegmentError](err); isCorrupt {
 			return store, nil
@@ -49,7 +49,7 @@ func (d *storeDirectory) openVerified(cosigned *cosignedCheckpoint) (*tilestore.
 // discard moves the closed store out of the way. Both checkpoints remain, so the mirror
 // accepts only the same log again, and signs nothing until it has all of it.
 //
-// Recovery: if a crash undoes the rename, the same damage is found again.
+// Recovery: if a crash undoes the rename, the same corruption is found again.
 func (d *storeDirectory) discard(cause error) error {
 	d.options.Logger.Error("replacing the tile store with an empty one; the CA will upload the log again", "error", cause, "moved_to", d.options.ReplacedDirectory)
 	return tilestore.Discard(d.options)

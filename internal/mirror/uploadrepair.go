@@ -12,7 +12,7 @@ import (
 // uploadRepairTimeout bounds the wait for each bundle. The CA sends a request at least every 2 s.
 const uploadRepairTimeout = 10 * time.Second
 
-// uploadRepair passes the bundles of damaged entries from uploads to RepairFromUpload.
+// uploadRepair passes the bundles of corrupt entries from uploads to RepairFromUpload.
 type uploadRepair struct {
 	nextEntry atomic.Uint64 // advanced by the upload that supplies its bundle
 	end       uint64

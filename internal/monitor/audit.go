@@ -15,7 +15,7 @@ import (
 )
 
 // chunkSize is the number of entries between two saves of the state. It bounds
-// the tiles and findings that an audit holds.
+// the tiles and findings that an audit keeps in memory.
 const chunkSize = 1 << 18
 
 // finding is an event about one entry.

@@ -20,7 +20,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// setFilters makes every source answer 404 for the paths that isMissing selects.
+// setFilters makes every source return 404 for the paths that isMissing selects.
 func (f *fixture) setFilters(isMissing func(path string) bool) {
 	for _, server := range append(f.mirrors, f.reader) {
 		server.SetFilter(func(path string, body []byte) []byte {
@@ -78,7 +78,7 @@ func TestLaterLogThatOnlyMirrorsServeIsAProblem(t *testing.T) {
 	next := f.ca.NewLog(2)
 	next.Grow(1, "example", time.Now())
 	f.publishEverywhere(next)
-	// The mirrors answer only after the CA has been asked for the log after that one.
+	// The mirrors respond only after the CA has been asked for the log after that one.
 	caHasResponded := make(chan struct{})
 	release := sync.OnceFunc(func() { close(caHasResponded) })
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -20,7 +20,7 @@ const (
 	crlInterval = time.Hour
 	// crlRetryInterval applies after a problem.
 	crlRetryInterval = time.Minute
-	// maxCRLSize holds 6 million entries. Parsing takes about 20 times as much memory.
+	// maxCRLSize allows 6 million entries. Parsing takes about 20 times as much memory.
 	maxCRLSize = 256 << 20
 	// maxMissingSamples bounds the entries that are read to find whether the serial numbers that the CRLs omit have expired.
 	maxMissingSamples = 64
@@ -114,7 +114,7 @@ func (s *crlSet) hasRangeWith(serial mtc.Serial) bool {
 	})
 }
 
-// findOmission describes an unexpired revocation of list that crls lack, or returns nil. CRLs drop a certificate
+// findOmission describes an unexpired revocation of list that crls omit, or returns nil. CRLs drop a certificate
 // days before the list does, so only its entry shows whether it may be missing.
 func (a *statementAuditor) findOmission(ctx context.Context, crls *crlSet, list *signedList) error {
 	now := a.readCAClock()

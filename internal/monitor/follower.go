@@ -118,7 +118,7 @@ func (f *follower) confirmUnused(ctx context.Context) error {
 	return nil
 }
 
-// hasLostEntries reports whether a checkpoint of the given size lacks audited entries. The CA's URL may lead to
+// hasLostEntries reports whether a checkpoint of the given size is missing audited entries. The CA's URL may lead to
 // several readers, so there it only counts as lag.
 func (f *follower) hasLostEntries(size uint64) bool {
 	return f.mirror != nil && max(size, f.startIndex) < f.state.AuditedSize
@@ -180,7 +180,7 @@ func (f *follower) getLatestSize() uint64 {
 	return 0
 }
 
-// checkLag returns a problem if the source has lacked entries for longer than MaxLag.
+// checkLag returns a problem if the source has been missing entries for longer than MaxLag.
 func (f *follower) checkLag(ctx context.Context) error {
 	state, latest, size := f.state, f.getLatest(), f.checkpoint.Size
 	if size >= state.LagTarget {
@@ -241,7 +241,7 @@ func (f *follower) reportEvent(event Event) {
 }
 
 // classifyReadError turns a failed read of a signed tree into a problem. A reader that lags behind
-// the one that served the checkpoint answers 503, which accuses the CA of no withholding.
+// the one that served the checkpoint returns 503, which accuses the CA of no withholding.
 func (f *follower) classifyReadError(err error) error {
 	if errors.Is(err, logclient.ErrCorrupt) {
 		return &problem{kind: KindCorruptData, err: err}

@@ -36,14 +36,14 @@ func (t *datedTransport) RoundTrip(request *http.Request) (*http.Response, error
 	return response, err
 }
 
-// findLagStart returns a size that the source lacks, and the earliest local time at which the log is known to have had it.
+// findLagStart returns a size that the source is missing, and the earliest local time at which the log is known to have had it.
 // That is the time of latest, or of the first landmark beyond the source's checkpoint.
 func (f *follower) findLagStart(ctx context.Context, latest *mtc.SignedCheckpoint) (size uint64, startTime time.Time) {
 	policy := f.monitor.config.Policy
 	size, startTime = latest.Size, getSigningTime(policy.CAVerifier(), latest)
 	ctx, cancel := context.WithTimeout(ctx, landmarkTimeout)
 	defer cancel()
-	// The CA's own follower reports a CA that does not answer.
+	// The CA's own follower reports a CA that does not respond.
 	landmarks, _ := f.monitor.sources[0][0].client.FetchSignedLandmarks(ctx, policy, f.logNumber, time.Time{})
 	for _, landmark := range landmarks {
 		allocationTime := time.Unix(int64(landmark.Expiry), 0).Add(-landmarkLifetime)

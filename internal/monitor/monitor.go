@@ -29,12 +29,12 @@ import (
 // maxLaterLogs bounds the log numbers after that of Config.LogURL that are followed.
 const maxLaterLogs = 8
 
-// Config holds the settings of a Monitor.
+// Config configures a Monitor.
 type Config struct {
 	Policy *verify.Policy
 	// LogURL is "<CA prefix URL>/<log number>". That log and the later ones are followed.
 	LogURL string
-	// MirrorURLs holds the monitoring prefix of each mirror to follow.
+	// MirrorURLs contains the monitoring prefix of each mirror to follow.
 	MirrorURLs map[mtc.TrustAnchorID]string
 	// StateDirectory exists and receives the state and fork evidence. The caller locks it.
 	StateDirectory string
@@ -42,7 +42,7 @@ type Config struct {
 	WatchedDomains []string
 	// StartIndex skips the entries below it in the log at LogURL, which may be pruned.
 	StartIndex uint64
-	// MaxLag is how long a source may lack entries that another source has.
+	// MaxLag is how long a source may be missing entries that another source has.
 	MaxLag time.Duration
 	// Concurrency is the number of bundles that are read from each source at once, each with two requests.
 	Concurrency int

@@ -18,7 +18,7 @@ func (f *follower) skipPrunedEntries(ctx context.Context) bool {
 		return false
 	}
 	expiredSize := f.fetchExpiredSize(ctx)
-	if end = min(end, expiredSize); start >= end || expiredSize == mtc.MaxTreeSize { // The CA may not have answered.
+	if end = min(end, expiredSize); start >= end || expiredSize == mtc.MaxTreeSize { // The CA may not have responded.
 		return false
 	}
 	tree, nextBundle := f.client.NewTree(*f.checkpoint), start/mtc.TileWidth+1

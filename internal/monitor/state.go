@@ -58,7 +58,7 @@ type sourceState struct {
 	LagStart  time.Time `json:"lag_start,omitzero"`
 	// EvidenceFile is set while the source serves a fork, so that one fork yields one file.
 	EvidenceFile string `json:"evidence_file,omitempty"`
-	// Unproven holds the source's CA-signed checkpoints that are proven neither consistent nor forked.
+	// Unproven contains the source's CA-signed checkpoints that are proven neither consistent nor forked.
 	Unproven []storedCheckpoint `json:"unproven_checkpoints,omitempty"`
 	// FailedSample is the index of an audited entry that could not be read again.
 	FailedSample *uint64 `json:"failed_sample,omitzero"`
@@ -114,7 +114,7 @@ func parseState(data []byte, policy *verify.Policy) (*state, error) {
 				return nil, fmt.Errorf("log %d has a null checkpoint", number)
 			}
 			if _, err := policy.CAVerifier().VerifyCheckpoint(stored.SignedCheckpoint); err != nil {
-				return nil, fmt.Errorf("the state is damaged or belongs to another CA: %w", err)
+				return nil, fmt.Errorf("the state is corrupt or belongs to another CA: %w", err)
 			}
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 const listFileName = "revocations.bin"
 
-// signedList is a verified revocation list. It also holds the CA's landmarks.
+// signedList is a verified revocation list. It also contains the CA's landmarks.
 type signedList struct {
 	*verify.RevocationList
 	header, serials []byte
@@ -44,10 +44,10 @@ type statementAuditor struct {
 	list *signedList
 	// contradictingList is the later list of the last contradiction, so that a lagging reader does not repeat its report.
 	contradictingList *signedList
-	// checkedLandmarks holds, by log number, the last landmark whose entries and proof this process has checked.
+	// checkedLandmarks contains, by log number, the last landmark whose entries and proof this process has checked.
 	checkedLandmarks map[uint16]uint64
 	crls             crlAudit
-	// reportedKinds holds the ongoing problem of each check, by the check's subject.
+	// reportedKinds contains the ongoing problem of each check, by the check's subject.
 	reportedKinds map[string]Kind
 }
 
@@ -61,7 +61,7 @@ func newStatementAuditor(m *Monitor) (*statementAuditor, error) {
 		return nil, err
 	}
 	if a.list, err = parseSignedList(m.config.Policy, document); err != nil {
-		return nil, fmt.Errorf("%s is damaged or belongs to another CA: %w", path, err)
+		return nil, fmt.Errorf("%s is corrupt or belongs to another CA: %w", path, err)
 	}
 	a.crls.earlierList = a.list
 	return a, nil

@@ -15,7 +15,7 @@ var domainPattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[a-z][\w-]*$`)
 // watchlist matches the names in certificates against watched domains.
 type watchlist struct {
 	domains map[string]bool
-	// wildcards holds "*.<parent>" for each domain: a certificate for it is valid for the domain.
+	// wildcards contains "*.<parent>" for each domain: a certificate for it is valid for the domain.
 	wildcards map[string]bool
 }
 

@@ -13,7 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 )
 
-func TestReadsOfASilentArchiveDelayNoLocalRead(t *testing.T) {
+func TestReadsOfAnUnresponsiveArchiveDelayNoLocalRead(t *testing.T) {
 	t.Parallel()
 	archive := &storetest.Archive{}
 	cluster := sequencertest.Start(t, sequencertest.Options{GetReaderArchive: func(uint16) tilestore.Archive { return archive }})

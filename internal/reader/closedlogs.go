@@ -10,11 +10,11 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// A reader that was absent while the sequencer lost state may hold events that the sequencer lacks, and may have passed
+// A reader that was absent while the sequencer lost state may have events that the sequencer is missing, and may have passed
 // positions that the sequencer has used again. In the current log, verifyHistory stops the reader. Once that log is
-// closed, the reader has the sequencer repeat the lost revocations, and then copies all events again if it lacks any.
+// closed, the reader has the sequencer repeat the lost revocations, and then copies all events again if it is missing any.
 
-var errEventsReplaced = errors.New("the sequencer has events of a closed log that this reader lacks; copying all events again")
+var errEventsReplaced = errors.New("the sequencer has events of a closed log that this reader is missing; copying all events again")
 
 // reconcileClosedLogs compares the stored events of the logs that head has closed with the sequencer's, once in each process.
 // It continues after an error.

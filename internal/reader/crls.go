@@ -24,7 +24,7 @@ type crlCopier struct {
 	storedNumber    uint64        // of the CRLs that were on the disk at the start, or 0
 }
 
-// crlSet holds the DER CRL of each partition.
+// crlSet contains the DER CRL of each partition.
 type crlSet struct {
 	number uint64
 	// isFromDisk marks the set of an earlier run, whose number a restored sequencer may never exceed.

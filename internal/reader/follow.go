@@ -19,7 +19,7 @@ const (
 	retryDelay  = 200 * time.Millisecond
 	// confirmationInterval is how long the reader follows changed heads before it asks for a linearizable one.
 	confirmationInterval = time.Second
-	// maintenanceInterval paces the checks for new CRLs, expired revocations and damaged files.
+	// maintenanceInterval paces the checks for new CRLs, expired revocations and corrupt files.
 	maintenanceInterval = 250 * time.Millisecond
 )
 
@@ -40,7 +40,7 @@ type follower struct {
 // followSequencer copies each head of the sequencer until the reader closes.
 func (f *follower) followSequencer() {
 	for version := uint64(0); ; {
-		// Version 0 gives a linearizable head, the floor of a restarted reader.
+		// Version 0 gives a linearizable head, which is the minimum head of a restarted reader.
 		requestTime := f.config.Loop.Monotonic()
 		head, err := callSequencer(f.client, sequencerapi.GetHead, &sequencerapi.HeadRequest{Version: version})
 		if err == nil && version == 0 {
@@ -107,14 +107,14 @@ func (f *follower) copyHead(head *sequencerapi.Head) (isComplete bool, err error
 	}
 	next.ready = next.ready || isComplete
 	f.views.publish(next)
-	if hasNewEvents { // Only check-storage reads NextEvent, to tell damaged events from an interrupted write.
+	if hasNewEvents { // Only check-storage reads NextEvent, to tell corrupt events from an interrupted write.
 		err = f.storage.getStore().WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent})
 	}
 	return isComplete && err == nil, err
 }
 
 // copyLogs advances the logs of next to heads. A log never shrinks: if the sequencer is behind the
-// reader, what the reader holds is the evidence of a rollback, and the source of the restore.
+// reader, what the reader stores is the evidence of a rollback, and the source of the restore.
 func (f *follower) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 	merged := slices.Clone(next.head.Logs)
 	hasChanged, hasExpired := len(next.logs) < max(len(heads), len(merged)), false

@@ -14,7 +14,7 @@ func newRollbackError(format string, arguments ...any) error {
 		"and see docs/operation/recovery.md", fmt.Sprintf(format, arguments...))
 }
 
-// verifyHistory returns an error if head, a linearizable one, lacks something that the reader holds
+// verifyHistory returns an error if head, a linearizable one, is missing something that the reader stores
 // of the current log. That happens if the reader's disk was absent during the sequencer's restore.
 func (f *follower) verifyHistory(head *sequencerapi.Head) error {
 	stored, logNumber := f.views.current.Load().head, len(head.Logs)

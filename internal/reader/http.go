@@ -106,7 +106,7 @@ func (h *httpHandler) serveImmutable(logNumber uint16, request publichttp.Reques
 	return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 }
 
-// serveBeyondView answers a request for a tile or consistency proof that the reader lacked at its arrival. Another
+// serveBeyondView responds to a request for a tile or consistency proof that the reader was missing at its arrival. Another
 // reader may have published it, so only a linearizable head shows that it does not exist.
 func (h *httpHandler) serveBeyondView(logNumber uint16, request publichttp.Request) publichttp.Response {
 	if _, err := h.views.checkAge(); err != nil {
@@ -122,7 +122,7 @@ func (h *httpHandler) serveBeyondView(logNumber uint16, request publichttp.Reque
 	return newCatchingUpError()
 }
 
-// newCatchingUpError returns the response of a reader that is below its floor, or may be behind another.
+// newCatchingUpError returns the response of a reader that is below its minimum head, or may be behind another.
 func newCatchingUpError() publichttp.Response {
 	return publichttp.NewError(http.StatusServiceUnavailable, "the reader is catching up")
 }

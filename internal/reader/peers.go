@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// A reader that restarts while the sequencer is unreachable has no floor (I7), and its disk may be old. It becomes ready if a
+// A reader that restarts while the sequencer is unreachable has no minimum head (I7), and its disk may be old. It becomes ready if a
 // majority of all readers, counting this one and at least one that is ready, has exactly its checkpoints and events, and
 // no ready reader has others. It is then a copy of a ready reader that has lost the sequencer. Its view has no age, so
 // frontends take it for a stale one. Readers that have all restarted confirm nothing (journal/reader-without-the-sequencer.md).

@@ -1,6 +1,3 @@
-// Package reader is the role that copies the log, batch records, landmarks and revocations from the
-// sequencer, verifies them, and serves them to the public and to frontends. Reads therefore never
-// load the sequencer. docs/design/log.md describes its endpoints.
 package reader
 
 import (

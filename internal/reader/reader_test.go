@@ -41,7 +41,7 @@ func checkResponses(t *testing.T, reader *sequencertest.Node, responses ...expec
 }
 
 func waitForStatusCode(cluster *sequencertest.Cluster, reader *sequencertest.Node, path string, expected int) {
-	cluster.WaitUntil("the reader answers "+path, func() bool {
+	cluster.WaitUntil("the reader serves "+path, func() bool {
 		status, _, _ := reader.Get(path)
 		return status == expected
 	})
@@ -82,11 +82,11 @@ func TestPublicEndpoints(t *testing.T) {
 		_, err = cluster.NewPolicy(cluster.Mirrors...).VerifyCheckpoint(checkpoint)
 	}
 	if err != nil {
-		t.Errorf("the checkpoint lacks the signatures of the CA and a mirror quorum: %v", err)
+		t.Errorf("the checkpoint is missing the signatures of the CA and a mirror quorum: %v", err)
 	}
 }
 
-func TestRestartedReaderWaitsForItsMinimumSize(t *testing.T) {
+func TestRestartedReaderWaitsForItsMinimumHead(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t, sequencertest.Options{})
 	shard, restarted, running := cluster.NewShard(0), cluster.Readers[0], cluster.Readers[1]
@@ -104,7 +104,7 @@ func TestRestartedReaderWaitsForItsMinimumSize(t *testing.T) {
 	}
 	_, err := readerapi.Prove.Call(cluster.Dial(rpc.RoleFrontend, restarted), &readerapi.SerialRequest{Serial: order.Serial}, readerapi.WaitTimeout)
 	if !errors.Is(err, rpc.ErrUnavailable) {
-		t.Errorf("Prove below the floor: %v, expected ErrUnavailable", err)
+		t.Errorf("Prove below the minimum head: %v, expected ErrUnavailable", err)
 	}
 	// A reader that has caught up needs no sequencer.
 	cluster.WaitForCheckpoint(1, 20, running)
@@ -135,7 +135,7 @@ func TestUncertifiedEntriesAreNotPublished(t *testing.T) {
 		t.Errorf("status of an uncertified entry: %+v, error %v; expected no location", status, err)
 	}
 
-	// A request that arrives before the batch record is answered with it.
+	// A request that arrives before the batch record receives it.
 	proved := make(chan error, 1)
 	readerapi.Prove.Go(caller, &readerapi.SerialRequest{Serial: serial}, sequencertest.Timeout, func(_ *readerapi.ProveReply, err error) { proved <- err })
 	sequencertest.StartNodes(cluster.Mirrors[0])
@@ -187,7 +187,7 @@ func BenchmarkProve(b *testing.B) {
 	}
 }
 
-func TestUnconfirmedClockRejectsOnlyTheLandmarkList(t *testing.T) {
+func TestUnconfirmedClockBlocksOnlyTheLandmarkList(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t, sequencertest.Options{})
 	reader := cluster.Readers[0]

@@ -26,7 +26,7 @@ type revocationList struct {
 	replacementWait sync.Once
 }
 
-// coversView reports whether the list has the last log of v and that log's latest landmark, or cannot hold more.
+// coversView reports whether the list has the last log of v and that log's latest landmark, or cannot contain more.
 func (l *revocationList) coversView(v *view) bool {
 	logCount := len(v.head.Logs)
 	if logCount == 0 || len(l.landmarks) != logCount {

@@ -16,7 +16,7 @@ const (
 	offsetShift, reasonShift = 64 - chunkBits, timeBits + 1
 )
 
-// revocationTable holds the revocations of single unexpired certificates, in about 10 bytes each. A chunk of consecutive serial
+// revocationTable contains the revocations of single unexpired certificates, in about 10 bytes each. A chunk of consecutive serial
 // numbers has a sorted array without pointers, so millions of scattered ones cost the collector little, and expire chunk by chunk.
 type revocationTable struct {
 	mutex  sync.RWMutex

@@ -21,7 +21,7 @@ const (
 )
 
 // sealedSizeQueries coalesces requests for the sealed size. A request shares only a query that starts
-// after its arrival, so every answer is linearizable.
+// after its arrival, so every response is linearizable.
 type sealedSizeQueries struct {
 	client *sequencerClient
 	mutex  sync.Mutex
@@ -37,7 +37,7 @@ type sealedSizeQuery struct {
 	err    error
 }
 
-// serve gives a restarted mirror its floor. It does not wait for the reader's own floor. A
+// serve gives a restarted mirror its minimum size. It does not wait for the reader's own minimum head. A
 // path without a nonce gets the size as unsigned text.
 func (q *sealedSizeQueries) serve(logNumber uint16, path string) publichttp.Response {
 	nonce, hasNonce := mirrorapi.ParseSealedSizePath(path)
@@ -52,7 +52,7 @@ func (q *sealedSizeQueries) serve(logNumber uint16, path string) publichttp.Resp
 	if hasResponse && len(query.reply.Signature) > 0 {
 		return publichttp.NewResponse(contentTypeBinary, publichttp.CacheNever, query.nonces.MarshalSealedSize(nonceIndex, query.reply.Size, query.reply.Signature))
 	}
-	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")
+	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that responds")
 }
 
 // awaitReply reports whether the query succeeds within sealedSizeTimeout.

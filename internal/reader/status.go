@@ -42,7 +42,7 @@ func (r *Reader) followSummaries() {
 }
 
 // handleGetStatus calls a serial number unknown only if the reader is following the sequencer and
-// still lacks it after the wait. With a summary in memory, it replies without a worker.
+// still does not have it after the wait. With a summary in memory, it replies without a worker.
 func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*readerapi.SerialStatus, error)) {
 	serial := request.Serial
 	r.views.waitUntil(r.views.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {

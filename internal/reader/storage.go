@@ -36,7 +36,7 @@ func (s *diskStorage) getStoreOptions() logstore.Options {
 	return logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.config.Logger}
 }
 
-// start is the first open. If the disk refuses writes, it only reads what the sequencer's rollback
+// start is the first open. If the disk fails all writes, it only reads what the sequencer's rollback
 // check waits for, and the follower tries again.
 func (s *diskStorage) start() error {
 	failure := s.open()

@@ -14,9 +14,9 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// view is an immutable snapshot of what the reader holds on its disk.
+// view is an immutable snapshot of what the reader stores on its disk.
 type view struct {
-	// ready is set once the reader has reached its floor: the head that the sequencer had after the
+	// ready is set once the reader has reached its minimum head: the head that the sequencer had after the
 	// reader's start (I7). See also confirmWithPeers. Until then the reader publishes only its storedView.
 	ready     bool
 	head      sequencerapi.Head
@@ -25,7 +25,7 @@ type view struct {
 	lastEvent *sequencerapi.Event // nil before the first
 }
 
-// publishedLog holds the per-log state of the HTTP endpoints.
+// publishedLog contains the per-log state of the HTTP endpoints.
 type publishedLog struct {
 	*logstore.Log
 	tileHandler  publichttp.Handler

@@ -47,9 +47,9 @@ func TestEachChangeHasOneAuditRecordAcrossRetriesAndPowerLoss(t *testing.T) {
 	f.stalled = true
 	late := f.createReadyOrder("late.test")
 	f.finalize(late, "key")
-	f.world.SkipTime(shardapi.ValidationLifetime + time.Hour)
+	f.environment.SkipTime(shardapi.ValidationLifetime + time.Hour)
 	f.stalled = false
-	f.world.Run(5 * time.Second)
+	f.environment.Run(5 * time.Second)
 	f.checkStatus(late, acme.StatusInvalid)
 	f.checkAudit(audit.TrailCertificates, // The fixture's entries have no names.
 		"order-created [a.test b.test] []", "validation-succeeded [a.test] []", "validation-succeeded [b.test] []",
@@ -62,8 +62,8 @@ func TestOnlyRecordsOfOperationsOutlastTheRetention(t *testing.T) {
 	f.createOrder("a.test")
 	call(f, audit.Append, &audit.AppendRequest{Records: rpc.Encode(&audit.Record{Kind: audit.KindNodeStarted, Time: f.getTime().Unix()})})
 	call(f, audit.Append, &audit.AppendRequest{Records: rpc.Encode(&audit.Record{Kind: audit.KindRequestRejected, Time: f.getTime().AddDate(10, 0, 0).Unix()})})
-	if _, err := tryCall(f, audit.Append, &audit.AppendRequest{Records: []byte("damaged")}); !errors.Is(err, rpc.ErrRejected) {
-		t.Fatalf("appending a damaged record ended with %v, expected a rejection", err)
+	if _, err := tryCall(f, audit.Append, &audit.AppendRequest{Records: []byte("corrupt")}); !errors.Is(err, rpc.ErrRejected) {
+		t.Fatalf("appending a corrupt record ended with %v, expected a rejection", err)
 	}
 	f.advanceExpiry(testRetention - expiryStep)
 	f.checkAudit(audit.TrailCertificates, "order-created [a.test] []", "request-refused [] []")

@@ -16,7 +16,7 @@ func TestStartedChallengeAcceptsNoResultOfAnotherType(t *testing.T) {
 		id := f.createOrder("a.test").AuthorizationID(0)
 		started := &shardapi.ValidationRequest{ID: id, Validation: shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01}}
 		shardapi.RecordValidation.Go(f.caller, started, time.Second, func(*shardapi.AuthorizationReply, error) {})
-		f.world.Run(delay)
+		f.environment.Run(delay)
 		failed := &shardapi.ValidationRequest{ID: id, Validation: shardapi.Validation{Stage: shardapi.ValidationFailed, Type: acme.ChallengeDNS01}}
 		if stored := call(f, shardapi.RecordValidation, failed).Validation; stored.Stage != shardapi.ValidationStarted || stored.Type != acme.ChallengeHTTP01 {
 			t.Errorf("after %v the validation is %+v, expected the started one", delay, stored)
@@ -65,7 +65,7 @@ func TestOrderThatArrivesDuringARestartReusesAuthorizations(t *testing.T) {
 		f.createReadyOrder("a.test")
 		f.machine.CutPower()
 		f.machine.Start()
-		f.world.Run(delay)
+		f.environment.Run(delay)
 		if f.shard.leader != nil {
 			break
 		}
@@ -76,11 +76,11 @@ func TestOrderThatArrivesDuringARestartReusesAuthorizations(t *testing.T) {
 		f.shard.loop = loop
 		shardapi.CreateOrder.Go(caller, f.newOrderRequest("a.test"), time.Second, func(result *shardapi.OrderReply, _ error) { reply, isDone = result, true })
 		f.shard.loop = loop.Loop
-		f.world.Run(time.Second)
+		f.environment.Run(time.Second)
 		for _, callback := range loop.callbacks {
 			f.shard.loop.Post(callback)
 		}
-		f.world.RunUntil(time.Minute, func() bool { return isDone })
+		f.environment.RunUntil(time.Minute, func() bool { return isDone })
 		if reply != nil && reply.State.Order.Reused == nil {
 			t.Fatalf("an order that arrived %v after the start reuses no authorization", delay)
 		}

@@ -10,13 +10,13 @@ import (
 )
 
 // A backlog is the finalized entries that await certification by one CA. It is only on disk, and keeps growing while that CA's sequencer or the
-// mirrors are unavailable. New orders are refused first, so that accepted ones can still be finalized.
+// mirrors are unavailable. New orders are rejected first, so that accepted ones can still be finalized.
 const (
 	// orderBacklogLimit is a minute of 50,000 orders a second.
 	orderBacklogLimit = 3_000_000
 	backlogLimit      = 4_000_000
 	// Few clients wait for longer than maxBacklogAge, so a backlog that is older would mostly delay the orders after the outage.
-	// It may still hold oldBacklogLimit entries, which the log certifies in a fraction of a second.
+	// It may still contain oldBacklogLimit entries, which the log certifies in a fraction of a second.
 	maxBacklogAge   = 75 * time.Second
 	oldBacklogLimit = 10_000
 
@@ -26,7 +26,7 @@ const (
 
 // backlogAge is what a leader knows about the times of one backlog. All are monotonic.
 type backlogAge struct {
-	// marks holds, oldest first, the times at which the uncertified entries were finalized.
+	// marks contains, oldest first, the times at which the uncertified entries were finalized.
 	marks []backlogMark
 	// progressTime is when the backlog last shrank.
 	progressTime time.Duration
@@ -96,7 +96,7 @@ func (l *leader) describeBacklogs() (backlogs []shardapi.Backlog) {
 	return backlogs
 }
 
-// admitOrder refuses an order if the backlog of every active CA is full. Only a frontend knows the order's CA, and refuses it for that one.
+// admitOrder rejects an order if the backlog of every active CA is full. Only a frontend knows the order's CA, and rejects it for that one.
 func (l *leader) admitOrder() error {
 	hasRoom := func(s *submitter) bool { return s.getSequencer().Caller != nil && !s.describeBacklog().IsFull }
 	if len(l.submitters) == 0 || slices.ContainsFunc(l.submitters, hasRoom) {

@@ -18,7 +18,7 @@ func (f *fixture) expireAfter(runningTime time.Duration) {
 		f.shard.stopwatch.Observe(f.shard.state.GetAges(), func() time.Duration { return f.shard.loop.Monotonic() - runningTime })
 		f.shard.proposeExpiry()
 	})
-	f.world.Run(100 * time.Millisecond)
+	f.environment.Run(100 * time.Millisecond)
 }
 
 // advanceExpiry moves the wall clock and the running time forward by duration.
@@ -39,7 +39,7 @@ func (f *fixture) runFor(duration time.Duration) {
 func (f *fixture) issueOrder() *shardapi.Order {
 	order := f.createReadyOrder("a.test")
 	f.finalize(order, "key")
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	return order
 }
 
@@ -63,7 +63,7 @@ func TestClocksThatAreAheadDeleteRecordsOnlyAfterTheirRunningTime(t *testing.T) 
 	f.checkRecords(order, 0, true, true)
 	f.machine.CutPower()
 	f.machine.Start()
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.runFor(2 * expiryStep)
 	f.checkRecords(order, 0, false, true)
 	f.runFor(testRetention - shardapi.OrderRetention - 2*expiryStep)
@@ -106,7 +106,7 @@ func TestExpiryCommandsOfEarlierReleasesReplay(t *testing.T) {
 			f.shard.loop.Post(func() {
 				f.shard.propose(state.CommandExpire, &state.ExpireCommand{IssuanceRetentionSeconds: int64(testRetention.Seconds())}, func(error) {})
 			})
-			f.world.Run(10 * time.Millisecond)
+			f.environment.Run(10 * time.Millisecond)
 		}
 		f.checkRecords(order, 0, step.expectsOrder, true)
 	}

@@ -24,7 +24,7 @@ func (f *fixture) listStreaks(t *testing.T) map[string]shardapi.FailureStreak {
 	for _, streak := range call(f, shardapi.ListStreaks, &shardapi.StreakSelection{Account: testAccount}).Streaks {
 		streaks[streak.Name] = streak
 		if _, found := account.FindFailureHash(shardapi.HashFailure(testAccount, streak.Name)); !found {
-			t.Fatalf("the account lacks the hash of %s", streak.Name)
+			t.Fatalf("the account is missing the hash of %s", streak.Name)
 		}
 	}
 	if account.CountFailureHashes() != len(streaks) {
@@ -87,7 +87,7 @@ func TestStreaksOfAnAccountAreBoundedAndExpiredOnesMakeRoom(t *testing.T) {
 			request := &shardapi.FailureRequest{Account: testAccount, Name: fmt.Sprint(prefix, index, ".test")}
 			shardapi.RecordFailure.Go(f.caller, request, time.Minute, func(*rpc.Empty, error) {})
 		}
-		f.world.Run(10 * time.Second)
+		f.environment.Run(10 * time.Second)
 	}
 	recordFailures("old", shardapi.MaxStreakCount+100)
 	if count := len(f.listStreaks(t)); count != shardapi.MaxStreakCount {

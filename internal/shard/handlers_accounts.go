@@ -47,7 +47,7 @@ func readRules[Request any](reader writebuffer.Reader, _ *Request) (*shardapi.Ru
 	return state.GetRules(reader)
 }
 
-// synchronizeAccountRead refuses a read while the accounts may be those of old disks. A follower's error names the leader.
+// synchronizeAccountRead rejects a read while the accounts may be those of old disks. A follower's error names the leader.
 func synchronizeAccountRead[Request any](s *Shard) func(*Request, func(error)) {
 	return func(_ *Request, done func(error)) {
 		if err := s.checkHistory(); err != nil {
@@ -75,7 +75,7 @@ type claimGroup struct {
 	hasOverlap bool
 }
 
-// proposeClaim checks request off the loop. The result still holds when the command is applied if the same leader proposes it,
+// proposeClaim checks request off the loop. The result is still valid when the command is applied if the same leader proposes it,
 // and has had no other request for that key meanwhile. The ID of a new account is random, so only requests for its key have it.
 func (a *accountHandlers) proposeClaim(request *shardapi.ClaimRequest, done func(error)) {
 	l, propose := a.shard.leader, synchronizeAccountWrite[*shardapi.ClaimRequest](a.shard, state.CommandClaimKey)

@@ -46,37 +46,37 @@ func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *sharda
 	if existing, _, err := l.state.Orders.Get(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
 		return reportReadError(l.replica, err) // The request is a repetition.
 	}
-	demands := l.state.Renewals.SelectExemption(order, limits, l.stampTime)
-	for _, demand := range limits.QuotaRequests {
-		if order.Exemption < demand.WaivedBy {
-			demands = append(demands, demand)
+	quotaRequests := l.state.Renewals.SelectExemption(order, limits, l.stampTime)
+	for _, quotaRequest := range limits.QuotaRequests {
+		if order.Exemption < quotaRequest.WaivedBy {
+			quotaRequests = append(quotaRequests, quotaRequest)
 		}
 	}
-	switch refusal := l.state.CheckQuotaRequests(demands, l.stampTime); {
-	case refusal != nil || order.Exemption < limits.MinExemption || limits.RequiresPrecedent && !order.Renewal:
-		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Rejection: refusal, HasPrecedent: order.Renewal}}
+	switch rejection := l.state.CheckQuotaRequests(quotaRequests, l.stampTime); {
+	case rejection != nil || order.Exemption < limits.MinExemption || limits.RequiresPrecedent && !order.Renewal:
+		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Rejection: rejection, HasPrecedent: order.Renewal}}
 	case limits.IsDryRun:
 		return deniedError{}
 	}
-	command.Charges = slices.DeleteFunc(demands, func(demand shardapi.QuotaRequest) bool { return demand.Action == shardapi.ActionCheck })
+	command.Charges = slices.DeleteFunc(quotaRequests, func(quotaRequest shardapi.QuotaRequest) bool { return quotaRequest.Action == shardapi.ActionCheck })
 	return nil
 }
 
 // limitFinalization returns a deniedError if a counter rejects request, unless its order has an entry or has failed already.
 func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
-	refusal := l.state.CheckQuotaRequests(request.Charges, l.stampTime)
-	if refusal == nil || request.Stage != shardapi.FinalizationSequenced {
+	rejection := l.state.CheckQuotaRequests(request.Charges, l.stampTime)
+	if rejection == nil || request.Stage != shardapi.FinalizationSequenced {
 		return nil
 	}
 	order, stage, err := l.state.Orders.Get(l.replica.BufferedState(), request.Issuance.Order)
 	if order == nil || stage >= shardapi.FinalizationSequenced {
 		return reportReadError(l.replica, err)
 	}
-	return deniedError{&shardapi.Denial{Rejection: refusal}}
+	return deniedError{&shardapi.Denial{Rejection: rejection}}
 }
 
 // withLimits calls propose until its command is not rejected by a counter. It passes a deniedError to done only after a
-// linearizable read, unless that merely asks the frontend to apply its demands on other shards.
+// linearizable read, unless that merely asks the frontend to apply its quota requests on other shards.
 func withLimits[Request any](s *Shard, propose func(*Request, func(error))) (synchronize func(*Request, func(error))) {
 	return func(request *Request, done func(error)) {
 		propose(request, func(err error) {

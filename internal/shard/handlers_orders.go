@@ -32,7 +32,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 	now, started := s.loop.Now(), s.state.GetMetadata().Layout
 	s.reads.queueRead(&s.reads.pointReads, func(reader writebuffer.Reader) error {
 		err := s.state.Renewals.ReadHistory(reader, request, now)
-		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
+		// Once the state has a layout, no command writes an earlier mark, so the result is valid for every replica.
 		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID
 			replacement, err = s.state.Renewals.FindReplacement(reader, *request.Replaced, false)
@@ -184,7 +184,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	return nil
 }
 
-// mustWait reports whether the reply to request is held for the certification of current.
+// mustWait reports whether the reply to request is delayed until the certification of current.
 func mustWait(request *shardapi.OrderRequest, current *shardapi.OrderState) bool {
 	return current.Finalization.Stage == shardapi.FinalizationSequenced && current.Serial == 0 && request.WaitMilliseconds > 0
 }

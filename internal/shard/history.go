@@ -24,12 +24,12 @@ const (
 var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with the sequencer's records", rpc.ErrUnavailable)
 
 // historyCheck asks the sequencer of every active CA, once in each history of the Raft group, how far it has logged this shard's
-// entries. It has only what the shard has committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all
+// entries. It has only what the shard has committed, so a position that the shard is missing proves a loss, which the replicas cannot tell if all
 // their disks are old or empty.
 //
 // Until the result is committed the shard finalizes no order and submits no run, so neither position moves, and no order gets a
 // second leaf. It also serves no account, unless the WAL archive confirms the history and the sequencer has failed to respond.
-// With neither answer it serves nothing, so that an archive which returns can replace the history.
+// With neither response it serves nothing, so that an archive which returns can replace the history.
 //
 // A sequencer that has lost a log may have lost the shard's position with it. So the check also fails, until an override, if
 // the state predates the closing of that log. A shard that runs throughout is not affected; see pollLostLog.
@@ -40,7 +40,7 @@ type historyCheck struct {
 	logged    loggedPositions
 }
 
-// loggedPositions is indexed by CA. An element is nil until its sequencer has answered.
+// loggedPositions is indexed by CA. An element is nil until its sequencer has responded.
 type loggedPositions [shardapi.MaxCACount]*sequencerapi.ShardPosition
 
 // historyChecker runs the historyCheck of a replica, and decides what the replica may serve meanwhile.
@@ -88,7 +88,7 @@ func (s *Shard) checkHistory() error {
 	return s.history.checkAccounts()
 }
 
-// describeLoss returns what a sequencer has of the shard's current or a later epoch and the shard lacks, or "".
+// describeLoss returns what a sequencer has of the shard's current or a later epoch and the shard does not have, or "".
 func (h *historyChecker) describeLoss(check *historyCheck) (loss string) {
 	for caIndex, logged := range check.logged {
 		if logged != nil && loss == "" {
@@ -114,7 +114,7 @@ func (h *historyChecker) describeStreamLoss(own state.Stream, logged *sequencera
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
 	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && h.isMissingCopy(accounts):
-		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas lack", accounts.Index, accounts.Term)
+		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas are missing", accounts.Index, accounts.Term)
 	}
 	return ""
 }
@@ -152,7 +152,7 @@ func (h *historyChecker) advanceCheck(l *leader) string {
 	return ""
 }
 
-// listUnresponsiveCAs returns the indexes of the active CAs whose position check lacks.
+// listUnresponsiveCAs returns the indexes of the active CAs whose position is not in check.
 func (h *historyChecker) listUnresponsiveCAs(check *historyCheck) (caIndexes []int) {
 	for caIndex, sequencer := range h.config.Sequencers {
 		if sequencer.Caller != nil && check.logged[caIndex] == nil {
@@ -176,7 +176,7 @@ func (h *historyChecker) fetchLoggedPositions(check *historyCheck) {
 				if awaitedCount--; awaitedCount > 0 {
 					return
 				}
-				// A halted sequencer refuses as an overloaded one does, and its archive may have been rolled back with the shard's.
+				// A halted sequencer rejects requests as an overloaded one does, and its archive may have been rolled back with the shard's.
 				if check.hasFailed = failures != nil && !errors.Is(failures, rpc.ErrOverloaded); failures != nil {
 					h.loop.After(retryDelay, func() { check.inFlight = false })
 					return

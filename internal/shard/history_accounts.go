@@ -9,10 +9,10 @@ import (
 )
 
 // Shards of format version 2 copied their account records to the sequencer. That copy no longer changes, but a state of
-// that version, such as a backup, may lack some of it. So the first history check of such a state compares it with the
+// that version, such as a backup, may be missing some of it. So the first history check of such a state compares it with the
 // copy, and after an override fetches the missing records.
 
-// isMissingCopy reports whether the sequencer's copy at position may have changes that the state lacks.
+// isMissingCopy reports whether the sequencer's copy at position may have changes that the state is missing.
 func (h *historyChecker) isMissingCopy(position sequencerapi.CopyPosition) bool {
 	own, entry := h.state.GetMetadata(), sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
 	return !own.HasFinalCopy && (h.replica.IsMissingEntry(position.Term, position.Index) ||
@@ -30,7 +30,7 @@ func (l *leader) recordCheckedEnd() {
 	}
 }
 
-// restoreAccounts commits the records that the state lacks of the copy at stored. No account changes before the history
+// restoreAccounts commits the records of the copy at stored that the state is missing. No account changes before the history
 // is checked, so after a failure any leader may start again from the first page.
 func (l *leader) restoreAccounts(stored sequencerapi.CopyPosition, done func(error)) {
 	own, sequencer := l.state.GetMetadata().CopyPosition, l.config.Sequencers[0].Caller

@@ -32,7 +32,7 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 	later := createAccount(2)
 	later.Deactivated = true
 	f.shard.propose(state.CommandCertified, &state.CertifiedCommand{HistoryProgress: &state.HistoryProgress{CheckedHistoryID: f.shard.state.GetMetadata().CheckedHistoryID}}, func(error) {})
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.copyPosition.Index += 1000
 	addCopy(later)
 	addCopy(&shardapi.Account{ID: shardapi.AccountID{2: 3}, Deactivated: true})
@@ -43,7 +43,7 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 	}
 	f.shard.replica.OverrideFloor()
 	for range 2 { // The copy is compared only once.
-		f.world.Run(5 * time.Second)
+		f.environment.Run(5 * time.Second)
 		for number := range byte(3) {
 			if account := call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: shardapi.AccountID{2: number + 1}}).Account; account == nil || !account.Deactivated {
 				t.Fatalf("account %d is %+v, expected a deactivated one", number+1, account)
@@ -57,7 +57,7 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 func (f *fixture) restartShard() {
 	f.machine.Kill()
 	f.machine.Start()
-	f.world.Run(10 * time.Second)
+	f.environment.Run(10 * time.Second)
 }
 
 func TestRestartedShardNeedsItsArchiveOrTheSequencer(t *testing.T) {
@@ -102,13 +102,13 @@ func TestShardThatRestartsWhileTheSequencerLosesALogWaitsForOverride(t *testing.
 		}
 	}
 	f.lostLogNumber = 1
-	f.world.Run(2 * lostLogInterval)
+	f.environment.Run(2 * lostLogInterval)
 	requireServingAfterRestart(true)
 
 	f.lostLogNumber = 2
 	requireServingAfterRestart(false)
 	requireServingAfterRestart(false)
 	f.shard.replica.OverrideFloor()
-	f.world.Run(5 * time.Second)
+	f.environment.Run(5 * time.Second)
 	requireServingAfterRestart(true)
 }

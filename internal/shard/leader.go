@@ -14,7 +14,7 @@ const (
 	maxWaiterCount      = 1 << 17
 )
 
-// leader holds what a replica does only while it leads. None of it is durable.
+// leader is the state that a replica has only while it leads. None of it is durable.
 type leader struct {
 	*Shard
 	stopped    bool
@@ -27,7 +27,7 @@ type leader struct {
 	stampTime, proposedTime time.Time
 	isStartingEra           bool
 
-	// proposedStarts holds the starts of validations that are proposed and not yet applied.
+	// proposedStarts contains the starts of validations that are proposed and not yet applied.
 	proposedStarts map[shardapi.AuthorizationID]shardapi.Validation
 	claimGroups    map[shardapi.Thumbprint]*claimGroup
 
@@ -35,7 +35,7 @@ type leader struct {
 	checkingWaiters bool // a call of releaseWaiters is scheduled
 }
 
-// waiter is a reply that is held until an entry is certified.
+// waiter is a reply that is delayed until an entry is certified.
 type waiter struct {
 	order    shardapi.OrderID
 	position shardapi.Position
@@ -57,8 +57,8 @@ func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
 	l.isBacklogStalled.Store(false)
-	for _, held := range l.waiters {
-		held.reply(nil, rpc.NotLeaderError{})
+	for _, delayed := range l.waiters {
+		delayed.reply(nil, rpc.NotLeaderError{})
 	}
 }
 
@@ -78,7 +78,7 @@ func (l *leader) after(delay time.Duration, callback func()) {
 
 func (l *leader) addWaiter(added waiter) {
 	if len(l.waiters) >= maxWaiterCount {
-		added.reply(nil, fmt.Errorf("%w: %d replies are held", rpc.ErrOverloaded, len(l.waiters)))
+		added.reply(nil, fmt.Errorf("%w: %d replies are delayed", rpc.ErrOverloaded, len(l.waiters)))
 		return
 	}
 	l.waiters = append(l.waiters, added)
@@ -97,17 +97,17 @@ func (l *leader) scheduleWaiterCheck() {
 	})
 }
 
-// releaseWaiters answers the waiters whose entry is certified or whose time is over. The state is
+// releaseWaiters replies to the waiters whose entry is certified or whose time is over. The state is
 // at least as new as when each was added, so no further linearizable read is needed.
 func (l *leader) releaseWaiters() {
 	now := l.loop.Monotonic()
 	var readError error
-	l.waiters = slices.DeleteFunc(l.waiters, func(held waiter) bool {
-		if readError != nil || now < held.deadline && !l.state.Streams.IsCertified(held.position) {
+	l.waiters = slices.DeleteFunc(l.waiters, func(delayed waiter) bool {
+		if readError != nil || now < delayed.deadline && !l.state.Streams.IsCertified(delayed.position) {
 			return false
 		}
-		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: held.order}, held.reply)
+		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: delayed.order}, delayed.reply)
 		return readError == nil
 	})
-	_ = reportReadError(l.replica, readError) // This ends the leadership, which answers the remaining waiters.
+	_ = reportReadError(l.replica, readError) // This ends the leadership, which replies to the remaining waiters.
 }

@@ -25,7 +25,7 @@ func (l *leader) advanceTime() error {
 	switch {
 	case l.isStartingEra:
 		return errStartingEra
-	case l.stampTime.Sub(now) > state.MaxTimeHold:
+	case l.stampTime.Sub(now) > state.MaxTimeFreeze:
 		l.startEra(now)
 		return errStartingEra
 	case now.After(l.stampTime):
@@ -53,7 +53,7 @@ func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
 	}
 	l.proposedTime = now
 	l.proposeAt(state.CommandCertified, now, &state.CertifiedCommand{SetsTime: true, Era: era, Layout: started}, func(_ any, err error) {
-		if err != nil { // Raft drops proposals during a handover, after which this leader may go on.
+		if err != nil { // Raft drops proposals during a leadership transfer, after which this leader may go on.
 			l.proposedTime = time.Time{}
 		}
 		done(err)
@@ -123,7 +123,7 @@ func (s *Shard) readTimed(done func(error)) {
 	s.replica.Read(done)
 }
 
-// checkTimestamp refuses the request of a frontend whose clock is wrong, before that can fail an order or extend a deadline.
+// checkTimestamp rejects the request of a frontend whose clock is wrong, before that can fail an order or extend a deadline.
 func (l *leader) checkTimestamp(name string, timestamp time.Time) error {
 	if age := l.loop.Now().Sub(timestamp); age > state.MaxTimestampAge || age < -state.MaxTimestampLead {
 		return fmt.Errorf("%w: the time of the %s is %v from the shard's clock", rpc.ErrUnavailable, name, -age.Round(time.Second))

@@ -13,7 +13,7 @@ import (
 // committed, and so before any replica applied it. Every replica tracks this, because any may lead next.
 type leaseTracker struct {
 	loop eventloop.Loop
-	// Both fields hold monotonic times.
+	// Both fields are monotonic times.
 	withheldUntil    map[shardapi.AccountID]time.Duration
 	allWithheldUntil time.Duration
 }

@@ -53,7 +53,7 @@ func TestOrdersInOneRaftEntryDoNotPassALimit(t *testing.T) {
 			}
 		})
 	}
-	if f.world.Run(10 * time.Second); storedCount != limit || deniedCount != requestCount-limit {
+	if f.environment.Run(10 * time.Second); storedCount != limit || deniedCount != requestCount-limit {
 		t.Errorf("%d orders were stored and %d denied, expected %d of %d", storedCount, deniedCount, limit, requestCount)
 	}
 }
@@ -61,7 +61,7 @@ func TestOrdersInOneRaftEntryDoNotPassALimit(t *testing.T) {
 // replayCommand commits a command as an earlier version has proposed it.
 func (f *fixture) replayCommand(kind byte, message msgp.Marshaler) {
 	f.shard.loop.Post(func() { f.shard.propose(kind, message, func(err error) { testutil.RequireNoError(f, err) }) })
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 }
 
 func TestOrderThatWasPlacedByAccountIsAPrecedentUntilItExpires(t *testing.T) {

@@ -23,7 +23,7 @@ func TestRecordsOfTheFirstReleaseAreComparedWithTheLog(t *testing.T) {
 	f.machine.Process().Post(func() {
 		f.shard.propose(state.CommandCertified, command, func(err error) { testutil.RequireNoError(t, err) })
 	})
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	checkRecords := func(expected ...string) {
 		t.Helper()
 		for sequence := range expected {
@@ -39,10 +39,10 @@ func TestRecordsOfTheFirstReleaseAreComparedWithTheLog(t *testing.T) {
 	}
 	f.machine.CutPower()
 	f.machine.Start()
-	f.world.Run(time.Minute)
+	f.environment.Run(time.Minute)
 	checkRecords("unverified", "unverified", "unverified")
 	f.stalled, f.withholdsOutcomes = false, false
 	f.issueOrder()
-	f.world.Run(time.Minute)
+	f.environment.Run(time.Minute)
 	checkRecords("unverified", "null", "verified", "verified")
 }

@@ -29,7 +29,7 @@ type Offline struct {
 	command        []byte // the buffer in which applyCommand encodes
 }
 
-// OfflineOrder holds the requests that a frontend sends for one order of names that the account has not validated before.
+// OfflineOrder contains the requests that a frontend sends for one order of names that the account has not validated before.
 type OfflineOrder struct {
 	Creation     shardapi.CreateOrderRequest
 	Validations  []shardapi.ValidationRequest

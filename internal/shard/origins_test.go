@@ -12,7 +12,7 @@ import (
 
 func TestInvalidOriginsRequestDoesNotHaltTheReplica(t *testing.T) {
 	f := newFixture(t)
-	f.world.AddMachine("second-sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
+	f.environment.AddMachine("second-sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
 		f.caller = p.DialLeader([]string{"shard"})
 		return nil
 	}).Start()

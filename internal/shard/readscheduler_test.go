@@ -15,7 +15,7 @@ func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
 	ready := f.createReadyOrder("a.test")
 	valid, pending := f.createOrder("a.test"), f.createOrder("b.test")
 	f.finalize(valid, "key")
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	poll := func() (encoded []byte) {
 		for order, status := range map[*shardapi.Order]acme.Status{ready: acme.StatusReady, valid: acme.StatusValid, pending: acme.StatusPending} {
 			f.checkStatus(order, status)

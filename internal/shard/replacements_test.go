@@ -13,17 +13,17 @@ func TestReplacementClaimLastsAsLongAsItsOrder(t *testing.T) {
 	request := f.newOrderRequest("a.test")
 	request.Replaced = &replaced
 	call(f, shardapi.CreateOrder, request)
-	claim := func(id shardapi.OrderID) (holder shardapi.OrderID, isAccepted bool) {
+	claim := func(id shardapi.OrderID) (owner shardapi.OrderID, isAccepted bool) {
 		replacement := shardapi.NewOrderID(1, f.getTime())
-		holder = call(f, shardapi.ClaimReplacement, &shardapi.ReplacementClaim{Replaced: id, Replacement: replacement}).ID
-		return holder, holder == replacement
+		owner = call(f, shardapi.ClaimReplacement, &shardapi.ReplacementClaim{Replaced: id, Replacement: replacement}).ID
+		return owner, owner == replacement
 	}
 	isStored := func(id shardapi.OrderID) bool {
 		return call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: id}).State != nil
 	}
 	for isStored(request.Order.ID) {
-		if holder, _ := claim(replaced); holder != request.Order.ID {
-			t.Fatalf("at %v the replacement is %v, expected %v", f.getTime(), holder, request.Order.ID)
+		if owner, _ := claim(replaced); owner != request.Order.ID {
+			t.Fatalf("at %v the replacement is %v, expected %v", f.getTime(), owner, request.Order.ID)
 		}
 		f.advanceExpiry(expiryStep)
 	}

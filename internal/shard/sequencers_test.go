@@ -16,7 +16,7 @@ import (
 func newTwoCAFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.second = &fakeSequencer{epoch: shardapi.MakeEpoch(1, 0)}
-	f.world.AddMachine("ca-2-sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
+	f.environment.AddMachine("ca-2-sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
 		f.second.register(p.Mux, p)
 		return nil
 	}).Start()
@@ -29,7 +29,7 @@ func (f *fixture) finalizeForCA(name string, caIndex int) (*shardapi.Order, erro
 	request := f.newFinalizeRequest(order, shardapi.FinalizationSequenced, "key")
 	request.CAIndex = caIndex
 	_, err := tryCall(f, shardapi.FinalizeOrder, request)
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	return order, err
 }
 
@@ -61,13 +61,13 @@ func TestEntriesWaitForAnUnknownCAAndFailWithARetiredOne(t *testing.T) {
 	order, _ := f.finalizeForCA("a.test", 1)
 	f.checkStatus(order, acme.StatusProcessing)
 	f.shard.SetSequencers(sequencers)
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.checkStatus(order, acme.StatusValid)
 
 	f.second.stalled = true
 	late, _ := f.finalizeForCA("b.test", 1)
 	f.shard.SetSequencers([]Sequencer{sequencers[0], {IsRetired: true}})
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.checkStatus(late, acme.StatusInvalid)
 	f.checkStatus(order, acme.StatusValid)
 }
@@ -83,13 +83,13 @@ func TestHistoryCheckCoversEveryCA(t *testing.T) {
 			lose(f.second)
 			f.positionError = rpc.ErrUnavailable // The first CA's outage must not hide the second one's evidence.
 			f.machine.Start()
-			f.world.Run(5 * time.Second)
+			f.environment.Run(5 * time.Second)
 			if status := f.shard.replica.Status(); status.Leader || !strings.HasSuffix(status.Reason, raftgroup.OverrideAdvice) {
 				t.Fatalf("the status is %+v, expected a request for an override", status)
 			}
 			f.positionError, f.second.withholdsOutcomes = nil, true
 			f.shard.replica.OverrideFloor()
-			f.world.Run(5 * time.Second)
+			f.environment.Run(5 * time.Second)
 			order, _ := f.finalizeForCA("a.test", 1)
 			position := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State.Finalization.Position
 			if expected := (shardapi.Position{Epoch: shardapi.MakeEpoch(1, 1)}); position != expected {
@@ -105,7 +105,7 @@ func TestFullBacklogOfOneCAStopsNoOtherCA(t *testing.T) {
 	f.stalled = true
 	f.createReadyOrder("a.test")
 	f.fillBacklog()
-	f.world.Run(2 * maxBacklogAge)
+	f.environment.Run(2 * maxBacklogAge)
 	order, _ := f.finalizeForCA("second.test", 1)
 	f.checkStatus(order, acme.StatusValid)
 	reply := call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true})

@@ -1,5 +1,3 @@
-// Package shard stores accounts, orders and issuance records in a Raft group, and sends finalized
-// entries to the sequencer. All of it but some database reads runs on one event loop.
 package shard
 
 import (

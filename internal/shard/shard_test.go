@@ -25,10 +25,10 @@ const testRetention = 30 * 24 * time.Hour
 // fixture is a shard of one replica and a sequencer that certifies at once, in virtual time.
 type fixture struct {
 	*testing.T
-	world   *simenv.Environment
-	machine *simenv.Machine
-	shard   *Shard
-	caller  rpc.Caller
+	environment *simenv.Environment
+	machine     *simenv.Machine
+	shard       *Shard
+	caller      rpc.Caller
 	// archive, unless it is nil, is that of the shard's later processes.
 	archive *simenv.ArchiveServer
 	fakeSequencer
@@ -39,7 +39,7 @@ type fixture struct {
 // fakeSequencer certifies every entry within 250 ms.
 type fakeSequencer struct {
 	leaves      []mtc.Hash // its log
-	stalled     bool       // makes it refuse every run
+	stalled     bool       // makes it reject every run
 	prunedCount uint64     // of its first leaves
 	// While withholdsOutcomes is set, AwaitCertified returns no span and outcomeError.
 	withholdsOutcomes bool
@@ -64,13 +64,13 @@ func (f *fakeSequencer) queueRequest(loop eventloop.Loop, byteCount int, handle 
 var testAccount = shardapi.AccountID{11: 1}
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, world: simenv.NewEnvironment(1, nil)}
-	t.Cleanup(f.world.Close)
-	f.world.AddMachine("sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
+	f := &fixture{T: t, environment: simenv.NewEnvironment(1, nil)}
+	t.Cleanup(f.environment.Close)
+	f.environment.AddMachine("sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
 		f.register(p.Mux, p)
 		return nil
 	}).Start()
-	f.machine = f.world.AddMachine("shard", rpc.RoleShard, func(p *simenv.Process) func() {
+	f.machine = f.environment.AddMachine("shard", rpc.RoleShard, func(p *simenv.Process) func() {
 		var err error
 		config := Config{
 			Raft: raftgroup.Config{
@@ -91,11 +91,11 @@ func newFixture(t *testing.T) *fixture {
 		return f.shard.Replica().Stop
 	})
 	f.machine.Start()
-	f.world.AddMachine("frontend", rpc.RoleFrontend, func(p *simenv.Process) func() {
+	f.environment.AddMachine("frontend", rpc.RoleFrontend, func(p *simenv.Process) func() {
 		f.caller = p.DialLeader([]string{"shard"})
 		return nil
 	}).Start()
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	return f
 }
 
@@ -151,7 +151,7 @@ func (f *fakeSequencer) appendRun(run *sequencerapi.Run, now time.Time) (*sequen
 func tryCall[Request, Reply any](f *fixture, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, err error) {
 	done := false
 	method.Go(f.caller, request, 10*time.Second, func(result *Reply, callError error) { reply, err, done = result, callError, true })
-	f.world.RunUntil(time.Minute, func() bool { return done })
+	f.environment.RunUntil(time.Minute, func() bool { return done })
 	return reply, err
 }
 
@@ -167,7 +167,7 @@ func call[Request, Reply any](f *fixture, method *rpc.Method[Request, Reply], re
 // advanceClock steps the wall clock of the shard.
 func (f *fixture) advanceClock(step time.Duration) { f.machine.ClockOffset += step }
 
-func (f *fixture) getTime() time.Time { return f.world.Now().Add(f.machine.ClockOffset) }
+func (f *fixture) getTime() time.Time { return f.environment.Now().Add(f.machine.ClockOffset) }
 
 func (f *fixture) newOrderRequest(names ...string) *shardapi.CreateOrderRequest {
 	order := shardapi.Order{ID: shardapi.NewOrderID(0, f.getTime()), Account: testAccount}
@@ -236,11 +236,11 @@ func TestOrderGetsOneLeafAcrossRetriesAndPowerLoss(t *testing.T) {
 		f.checkStatus(order, acme.StatusProcessing)
 	}
 	f.stalled = false
-	held := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WaitMilliseconds: 2000})
+	delayed := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WaitMilliseconds: 2000})
 	issuance := f.checkStatus(order, acme.StatusValid).Issuance
-	if held.State.Serial != mtc.NewSerial(1, 0) || !slices.Equal(f.leaves, []mtc.Hash{issuance.LeafHash}) ||
+	if delayed.State.Serial != mtc.NewSerial(1, 0) || !slices.Equal(f.leaves, []mtc.Hash{issuance.LeafHash}) ||
 		string(issuance.PublicKeyInfo) != "first" || string(issuance.Validations[1].Detail) != "evidence" {
-		t.Errorf("serial %d, %d leaves, issuance %+v", held.State.Serial, len(f.leaves), issuance)
+		t.Errorf("serial %d, %d leaves, issuance %+v", delayed.State.Serial, len(f.leaves), issuance)
 	}
 }
 
@@ -334,7 +334,7 @@ func TestOrderFailsWhenTheLogContainsAnotherLeaf(t *testing.T) {
 	f.advanceClock(-shardapi.ValidationLifetime - time.Minute) // The sequencer sees the deadline as passed.
 	order := f.createReadyOrder("a.test")
 	f.finalize(order, "key")
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	if reply := f.checkStatus(order, acme.StatusInvalid); reply.Issuance != nil || reply.State.Serial != 0 {
 		t.Errorf("reply = %+v, expected no certificate", reply)
 	}
@@ -351,7 +351,7 @@ func TestOnlyOneLiveOrderReplacesACertificate(t *testing.T) {
 	}
 	f.recordValidation(replace().Order.AuthorizationID(0), shardapi.ValidationFailed)
 	if replace() == nil || replace() != nil {
-		t.Error("expected the replacement after a failed one to be accepted, and the next to be refused")
+		t.Error("expected the replacement after a failed one to be accepted, and the next to be rejected")
 	}
 }
 
@@ -367,9 +367,9 @@ func (f *fixture) fillBacklog() {
 				finalizedCount++
 			})
 		})
-		f.world.Run(100 * time.Microsecond)
+		f.environment.Run(100 * time.Microsecond)
 	}
-	f.world.RunUntil(time.Minute, func() bool { return finalizedCount == oldBacklogLimit })
+	f.environment.RunUntil(time.Minute, func() bool { return finalizedCount == oldBacklogLimit })
 }
 
 func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
@@ -385,17 +385,17 @@ func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
 			t.Fatalf("backlog is %+v, expected a stall of %v to %v and IsFull %t", backlog, minStallTime, maxStallTime, isFull)
 		}
 	}
-	f.world.Run(30 * time.Second)
+	f.environment.Run(30 * time.Second)
 	checkBacklog(30*time.Second, maxBacklogAge, false)
 	f.createOrder("stalled.test")
-	f.world.Run(maxBacklogAge)
+	f.environment.Run(maxBacklogAge)
 	checkBacklog(maxBacklogAge, time.Hour, true)
 	if _, err := tryCall(f, shardapi.CreateOrder, f.newOrderRequest("b.test")); !errors.Is(err, rpc.ErrOverloaded) {
 		t.Fatalf("error = %v, expected ErrOverloaded", err)
 	}
 	f.finalize(accepted, "key")
 	f.stalled = false
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.checkStatus(accepted, acme.StatusValid)
 	checkBacklog(0, 0, false)
 	f.checkStatus(f.createOrder("b.test"), acme.StatusPending)
@@ -436,16 +436,16 @@ func TestDeactivationIsWithheldUntilLeasesExpire(t *testing.T) {
 	}
 	for _, restart := range []bool{false, true} {
 		account.Deactivated = !account.Deactivated
-		leaseEnd := f.world.Elapsed() + shardapi.AccountLease
+		leaseEnd := f.environment.Elapsed() + shardapi.AccountLease
 		shardapi.UpdateAccount.Go(f.caller, account, time.Second, func(*shardapi.AccountReply, error) {})
-		f.world.Run(100 * time.Millisecond)
+		f.environment.Run(100 * time.Millisecond)
 		if restart {
 			f.machine.Kill()
 			f.machine.Start()
 		}
 		current := call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount}).Account
-		if current.Version != account.Version+1 || f.world.Elapsed() < leaseEnd {
-			t.Errorf("restart %v: version %d was revealed %v before the lease ended", restart, current.Version, leaseEnd-f.world.Elapsed())
+		if current.Version != account.Version+1 || f.environment.Elapsed() < leaseEnd {
+			t.Errorf("restart %v: version %d was revealed %v before the lease ended", restart, current.Version, leaseEnd-f.environment.Elapsed())
 		}
 		account = current
 	}
@@ -465,7 +465,7 @@ func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
 		f.machine.Kill()
 		f.machine.Start()
 	}
-	if !finalizeAfter(func() { f.world.Run(time.Minute) }) || !finalizeAfter(restart) || finalizeAfter(func() {}) {
-		t.Error("expected a refusal after the lease and in another term, and none otherwise")
+	if !finalizeAfter(func() { f.environment.Run(time.Minute) }) || !finalizeAfter(restart) || finalizeAfter(func() {}) {
+		t.Error("expected a rejection after the lease and in another term, and none otherwise")
 	}
 }

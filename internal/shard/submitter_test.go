@@ -23,7 +23,7 @@ func TestBacklogCrossesASlowLink(t *testing.T) {
 		f.finalize(last, strings.Repeat("k", entrySize))
 	}
 	f.stalled, f.timePerRunByte = false, time.Second/bytesPerSecond
-	f.world.Run(2 * entryCount * entrySize * f.timePerRunByte)
+	f.environment.Run(2 * entryCount * entrySize * f.timePerRunByte)
 	f.checkStatus(last, acme.StatusValid)
 }
 
@@ -32,12 +32,12 @@ func TestDeletedRecordsAreResubmittedAsNullEntries(t *testing.T) {
 	for index := range 3 {
 		f.finalize(f.createReadyOrder(fmt.Sprint(index, ".test")), "key")
 	}
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.advanceExpiry(testRetention + 2*expiryStep)
 	f.leaves = f.leaves[:1] // The sequencer is restored.
 	order := f.createReadyOrder("new.test")
 	f.finalize(order, "key")
-	f.world.Run(10 * time.Second)
+	f.environment.Run(10 * time.Second)
 	nullHash := mtc.HashLeaf(mtc.NullEntry())
 	if expected := []mtc.Hash{nullHash, nullHash, f.checkStatus(order, acme.StatusValid).Issuance.LeafHash}; !slices.Equal(f.leaves[1:], expected) {
 		t.Errorf("the leaves after the restore are %v, expected %v", f.leaves[1:], expected)
@@ -50,7 +50,7 @@ func TestStalledBacklogIsAnOutageOnlyWithAReadySequencer(t *testing.T) {
 			f := newFixture(t)
 			checkOutage := func(duration time.Duration, isExpected bool) {
 				t.Helper()
-				f.world.Run(duration)
+				f.environment.Run(duration)
 				if outage := f.shard.DescribeOutage(); (outage != "") != isExpected {
 					t.Fatalf("the outage is %q; expected one: %v", outage, isExpected)
 				}

@@ -15,7 +15,7 @@ import (
 
 // The fixture's shard has no peers, so it trusts its clock, as a cluster does whose clocks are all wrong alike.
 func TestStatusNeverGoesBackWithTheClock(t *testing.T) {
-	for name, stepBack := range map[string]time.Duration{"held time": 2 * time.Minute, "new era": 48 * time.Hour} {
+	for name, stepBack := range map[string]time.Duration{"frozen time": 2 * time.Minute, "new era": 48 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			ready := f.createReadyOrder("a.test")
@@ -44,7 +44,7 @@ func TestIssuanceResumesAfterAWrongTimeWasCommitted(t *testing.T) {
 	f.checkStatus(order, acme.StatusPending)
 	f.recordValidation(order.AuthorizationID(0), shardapi.ValidationSucceeded)
 	f.finalize(order, "key")
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.checkStatus(order, acme.StatusValid)
 	f.checkStatus(postDated, acme.StatusInvalid)
 }
@@ -63,7 +63,7 @@ func TestTimestampsOfAWrongFrontendClockAreRejected(t *testing.T) {
 		})
 		for i, err := range []error{creationError, validationError, finalizationError} {
 			if !errors.Is(err, rpc.ErrUnavailable) {
-				t.Errorf("request %d with a clock offset of %v: error %v, expected a refusal", i, offset, err)
+				t.Errorf("request %d with a clock offset of %v: error %v, expected a rejection", i, offset, err)
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func TestOrderFailsIfItsCertificateExpiresBeforeTheCertification(t *testing.T) {
 	request.Issuance.Entry, request.Issuance.LeafHash = entry, mtc.HashLeaf(entry)
 	call(f, shardapi.FinalizeOrder, request)
 	f.advanceClock(7 * time.Hour)
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	if f.checkStatus(order, acme.StatusInvalid); len(f.leaves) != 1 || f.leaves[0] != request.Issuance.LeafHash {
 		t.Errorf("the log has the leaves %v, expected that of the order", f.leaves)
 	}
@@ -97,7 +97,7 @@ func TestOrderFinalizedAtItsExpiryCanStillBeSigned(t *testing.T) {
 	expiry := f.checkStatus(order, acme.StatusReady).State.Expiry()
 	f.advanceClock(expiry.Sub(f.getTime()) - 30*time.Second)
 	f.finalize(order, "key")
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	if reserve := time.Unix(f.checkStatus(order, acme.StatusValid).Issuance.Deadline, 0).Sub(expiry); reserve < 6*time.Minute {
 		t.Errorf("the deadline is %v after the expiry of the order, expected at least 6m", reserve)
 	}
@@ -146,10 +146,10 @@ func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
 	order := &call(f, shardapi.CreateOrder, creation).State.Order
 	f.recordValidation(order.AuthorizationID(0), shardapi.ValidationSucceeded)
 	f.finalize(order, "key")
-	f.world.Run(time.Second)
+	f.environment.Run(time.Second)
 	f.checkStatus(order, acme.StatusValid)
 	// The mark of this expiry is between the certification and the order's own time.
-	f.advanceClock(state.MaxTimeHold + state.MaxTimestampAge + 10*time.Second)
+	f.advanceClock(state.MaxTimeFreeze + state.MaxTimestampAge + 10*time.Second)
 	f.expireAfter(0)
 	f.advanceClock(shardapi.OrderRetention)
 	f.expireAfter(shardapi.OrderRetention)
@@ -169,10 +169,10 @@ func TestNullEntryHasNoIssuanceRecord(t *testing.T) {
 	f := newFixture(t)
 	f.stalled = true
 	f.finalize(f.createReadyOrder("late.test"), "key")
-	f.world.SkipTime(9 * time.Hour)
+	f.environment.SkipTime(9 * time.Hour)
 	f.finalize(f.createReadyOrder("timely.test"), "key")
 	f.stalled = false
-	f.world.Run(2 * time.Second)
+	f.environment.Run(2 * time.Second)
 	for sequence, isExpected := range []bool{false, true} {
 		reply := call(f, shardapi.GetIssuance, &shardapi.Position{Sequence: uint64(sequence)})
 		if isNull := f.leaves[sequence] == mtc.HashLeaf(mtc.NullEntry()); isNull == isExpected || (reply.Issuance != nil) != isExpected {

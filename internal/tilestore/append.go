@@ -12,7 +12,7 @@ import (
 const maxUnsyncedBytes = 96 << 20
 
 // Append adds entries at firstIndex, which must not exceed Size. leafHashes[i] must be
-// mtc.HashLeaf(entries[i]). Entries that the store already holds are skipped, or give ErrConflict
+// mtc.HashLeaf(entries[i]). Entries that the store already contains are skipped, or give ErrConflict
 // if their hashes differ. The entries are copied, readable at once, and durable after Sync.
 func (s *Store) Append(firstIndex uint64, entries [][]byte, leafHashes []mtc.Hash) error {
 	if len(entries) != len(leafHashes) {
@@ -55,7 +55,7 @@ func (s *Store) AppendBundle(firstIndex uint64, compressed []byte, leafHashes []
 	return s.limitUnsynced(len(compressed), TileWidth)
 }
 
-// countStored returns how many of leafHashes the store holds already, after comparing those that
+// countStored returns how many of leafHashes the store contains already, after comparing those that
 // are not pruned. The caller holds appendMutex.
 func (s *Store) countStored(firstIndex uint64, leafHashes []mtc.Hash) (int, error) {
 	if err := s.Err(); err != nil {

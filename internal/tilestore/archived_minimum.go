@@ -32,7 +32,7 @@ func (a *archiver) findMinimum() (uint64, error) {
 	return max(start, min(count, end)) << a.segments.height, err
 }
 
-// readArchivedCount returns 0 if the record is missing, damaged or of another log.
+// readArchivedCount returns 0 if the record is missing, corrupt or of another log.
 func (a *archiver) readArchivedCount() (uint64, error) {
 	data := make([]byte, minimumObjectSize)
 	if err := a.segments.files.archive.ReadAt(minimumObjectName, data, 0); errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {

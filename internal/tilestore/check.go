@@ -17,14 +17,14 @@ import (
 )
 
 // Check recomputes every hash from the unpruned entries, on all cores, and compares it with what
-// is stored. It returns the damaged segments in order, and calls reportProgress, one call at a
+// is stored. It returns the corrupt segments in order, and calls reportProgress, one call at a
 // time, with the number of entries checked so far.
 func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64)) ([]*CorruptSegmentError, error) {
 	start, end := s.segments.getSealedRange()
 	var (
-		mutex        sync.Mutex
-		damaged      []*CorruptSegmentError
-		checkedCount uint64
+		mutex           sync.Mutex
+		corruptSegments []*CorruptSegmentError
+		checkedCount    uint64
 	)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -34,7 +34,7 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 			mutex.Lock()
 			defer mutex.Unlock()
 			if corrupt, ok := errors.AsType[*CorruptSegmentError](err); ok {
-				damaged, err = append(damaged, corrupt), nil
+				corruptSegments, err = append(corruptSegments, corrupt), nil
 			}
 			checkedCount += s.SegmentSize()
 			reportProgress(checkedCount)
@@ -45,11 +45,11 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 	for index, size := end<<s.segments.height, s.Size(); index < size && err == nil; index += TileWidth {
 		err = s.checkLeafHashes(index, min(index+TileWidth, size))
 	}
-	slices.SortFunc(damaged, func(a, b *CorruptSegmentError) int { return cmp.Compare(a.Number, b.Number) })
-	return damaged, err
+	slices.SortFunc(corruptSegments, func(a, b *CorruptSegmentError) int { return cmp.Compare(a.Number, b.Number) })
+	return corruptSegments, err
 }
 
-// CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is damaged.
+// CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is corrupt.
 func (s *Store) CheckSegment(number uint64) error {
 	return s.segments.checkSegment(number)
 }

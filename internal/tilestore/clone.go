@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Exists reports whether path holds a store.
+// Exists reports whether path contains a store.
 func Exists(fileSystem vfs.FS, path string) (bool, error) {
 	_, err := fileSystem.Stat(directory{fileSystem, path}.join(manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -28,7 +28,7 @@ func Clone(fileSystem vfs.FS, sourcePath, destinationPath string) error {
 		return fmt.Errorf("%s is not a tile store: %w", sourcePath, err)
 	}
 	if exists, err := Exists(fileSystem, destinationPath); err != nil || exists {
-		return errors.Join(fmt.Errorf("%s already holds a tile store", destinationPath), err)
+		return errors.Join(fmt.Errorf("%s already contains a tile store", destinationPath), err)
 	}
 	if err := destinationSegments.create(); err != nil {
 		return err

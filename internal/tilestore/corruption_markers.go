@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// markerSuffix follows the name of a segment in that of an empty file, which says that a read found damage.
+// markerSuffix follows the name of a segment in that of an empty file, which says that a read found corruption.
 const markerSuffix = ".corrupt"
 
 func (f *segmentFiles) getMarkerPath(number uint64) string {
@@ -14,7 +14,7 @@ func (f *segmentFiles) getMarkerPath(number uint64) string {
 
 // createMarker runs in a failed read, so it does not wait for fsync.
 //
-// Recovery: without the marker, the scrub finds the damage again.
+// Recovery: without the marker, the scrub finds the corruption again.
 func (f *segmentFiles) createMarker(number uint64) {
 	if file, err := f.directory.fs.Create(f.getMarkerPath(number), writeCategory); err == nil {
 		_ = file.Close() // nothing was written
@@ -22,7 +22,7 @@ func (f *segmentFiles) createMarker(number uint64) {
 }
 
 // loadMarkers lists the marked local segments in CorruptSegments, and deletes the other markers. The operator may
-// have replaced the files, so it checks them, but to bound the time of Open only up to the first damaged one.
+// have replaced the files, so it checks them, but to bound the time of Open only up to the first corrupt one.
 func (r *Repairer) loadMarkers() error {
 	numbers, err := r.segments.files.listWithSuffix(markerSuffix)
 	hasCorruption := false

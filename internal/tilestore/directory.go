@@ -51,7 +51,7 @@ func (d directory) create() error { return durablefile.CreateDirectory(d.fs, d.p
 func (d directory) sync() error { return durablefile.SyncDirectory(d.fs, d.path) }
 
 // readFile returns the contents of the named file, or nil if it does not exist. An unreadable block
-// fails its checksum like any other damage.
+// fails its checksum like any other corruption.
 func (d directory) readFile(name string) ([]byte, error) {
 	data, err := durablefile.ReadCorrupt(d.fs, d.join(name))
 	if errors.Is(err, fs.ErrNotExist) {

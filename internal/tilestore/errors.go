@@ -9,7 +9,7 @@ var (
 	// ErrCorrupt means that stored data is missing or fails its checksum. If the error is a
 	// *CorruptSegmentError, RepairSegment can replace the data.
 	ErrCorrupt = errors.New("tile store is corrupt")
-	// ErrConflict means that data given to the store differs from the log that it holds.
+	// ErrConflict means that data given to the store differs from the log that it contains.
 	ErrConflict = errors.New("data conflicts with the stored log")
 	// ErrPruned means that the data is below the minimum index.
 	ErrPruned = errors.New("data is pruned")

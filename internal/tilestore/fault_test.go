@@ -100,23 +100,23 @@ func TestCorruptSegmentIsDetectedAndRepaired(t *testing.T) {
 	createStore(t, getTestOptions(fs), log)
 	path := getSegmentPath(1)
 	original := readTestFile(t, fs, path)
-	damages := []func(){
+	corruptions := []func(){
 		func() { testutil.RequireNoError(t, fs.Remove(fs.PathJoin(testDirectory, path))) },
 		func() { writeTestFile(t, fs, path, original[:len(original)-1]) },
 		func() { writeTestFile(t, fs, path, readTestFile(t, fs, getSegmentPath(2))) },
 	}
 	for offset := 0; offset < len(original); offset += 1 + min(offset, 211) {
-		damages = append(damages, func() { flipBit(t, fs, path, offset) })
+		corruptions = append(corruptions, func() { flipBit(t, fs, path, offset) })
 	}
-	for i, damage := range damages {
-		damage()
+	for i, corruption := range corruptions {
+		corruption()
 		store := openStore(t, getTestOptions(fs))
 		if err := log.compare(store); !errors.Is(err, ErrCorrupt) || !slices.Equal(store.Repairer.CorruptSegments(), []uint64{1}) {
-			t.Fatalf("damage %d: error is %v, corrupt segments are %v", i, err, store.Repairer.CorruptSegments())
+			t.Fatalf("corruption %d: error is %v, corrupt segments are %v", i, err, store.Repairer.CorruptSegments())
 		}
 		testutil.RequireNoError(t, store.Repairer.RepairSegment(1, log.readBundle))
 		if err := log.compare(store); err != nil || len(store.Repairer.CorruptSegments()) != 0 {
-			t.Fatalf("damage %d: after repair the error is %v, corrupt segments are %v", i, err, store.Repairer.CorruptSegments())
+			t.Fatalf("corruption %d: after repair the error is %v, corrupt segments are %v", i, err, store.Repairer.CorruptSegments())
 		}
 	}
 }

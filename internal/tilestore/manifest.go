@@ -17,7 +17,7 @@ const (
 	formatVersion = 1
 )
 
-// manifest holds the properties of a store that its other files do not imply.
+// manifest contains the properties of a store that its other files do not imply.
 type manifest struct {
 	segmentHeight int
 	prunedRoots   []mtc.Hash // of the segments below the minimum index
@@ -66,7 +66,7 @@ func loadManifest(d directory, newSegmentHeight int) (manifest, error) {
 		if err != nil {
 			return manifest{}, err
 		}
-		// A copy may omit an empty directory. Segments that it held are missing ones, and get repaired.
+		// A copy may omit an empty directory. Segments that it contained are missing ones, and get repaired.
 		return m, d.getChild(segmentsDirectoryName).create()
 	}
 	m := manifest{segmentHeight: newSegmentHeight}
@@ -92,7 +92,7 @@ func loadManifest(d directory, newSegmentHeight int) (manifest, error) {
 	return m, m.write(d)
 }
 
-// checkNeverPruned returns ErrCorrupt if a store without a manifest has had segments but lacks the
+// checkNeverPruned returns ErrCorrupt if a store without a manifest has had segments but is missing the
 // first. Only the manifest said which are pruned.
 func checkNeverPruned(d directory) error {
 	roots, err := d.readFile(rootsName)

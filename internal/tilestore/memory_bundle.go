@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 )
 
-// errSpillLost means that the tail file does not have a spilled bundle: it is damaged, or has just been replaced.
+// errSpillLost means that the tail file does not have a spilled bundle: it is corrupt, or has just been replaced.
 var errSpillLost = errors.New("the tail file has lost an entry bundle")
 
 // memoryBundle is a full bundle that is compressed once, by the first caller that needs it. Once it
@@ -22,7 +22,7 @@ type memoryBundle struct {
 	raw        []byte // exactly one of raw, compressed and spill is not nil
 	compressed []byte
 	spill      *bundleLocation
-	isCorrupt  atomic.Bool // a read has found the spilled bundle damaged
+	isCorrupt  atomic.Bool // a read has found the spilled bundle corrupt
 }
 
 // bundleLocation is the position of a compressed bundle in the tail file, or in the file of a repair.
@@ -88,7 +88,7 @@ func (b *memoryBundle) load() ([]byte, error) {
 }
 
 // loadForWrite is load for a copy to another file. For a lost bundle it returns zeros, which the caller writes with
-// a wrong checksum: the damage then gets the usual repair, and does not stop every later write.
+// a wrong checksum: the corruption then gets the usual repair, and does not stop every later write.
 func (b *memoryBundle) loadForWrite() (compressed []byte, isLost bool, err error) {
 	if compressed, err = b.load(); errors.Is(err, errSpillLost) {
 		b.isCorrupt.Store(true)

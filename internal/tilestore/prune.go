@@ -36,7 +36,7 @@ func (w *logWriter) raiseMinimumIndex(index uint64) error {
 	err := pruned.write(w.directory)
 	if durablefile.IsDiskFull(err) {
 		// Only the removal makes room. Recovery: a crash leaves missing segments with known roots,
-		// which are repaired or pruned like any damaged ones.
+		// which are repaired or pruned like any corrupt ones.
 		if err = w.syncRoots(prunedCount); err == nil {
 			err = w.segments.files.removeLocalBefore(prunedCount)
 		}

@@ -165,7 +165,7 @@ func TestOldDiskLearnsWhatItHasPrunedFromTheArchive(t *testing.T) {
 			t.Errorf("the index is %d, expected %d segments; error %v", index, expectedCount, err)
 		}
 	}
-	delete(archive.objects, formatSegmentName(1)) // A lost object is damage.
+	delete(archive.objects, formatSegmentName(1)) // A lost object is corruption.
 	requireIndex(1)
 	testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), 3*testSegmentSize), restored.Prune(t.Context(), 0)))
 	requireIndex(3)
@@ -247,22 +247,22 @@ func TestCheckFindsCorruptionAndWrongLeafHashes(t *testing.T) {
 	log, fs := newReferenceLog(size), vfs.NewMem()
 	var checkedCount uint64
 	check := func(store *Store) (numbers []uint64, err error) {
-		damaged, err := store.Check(t.Context(), func(entryCount uint64) { checkedCount = entryCount })
-		for _, segment := range damaged {
+		corrupt, err := store.Check(t.Context(), func(entryCount uint64) { checkedCount = entryCount })
+		for _, segment := range corrupt {
 			numbers = append(numbers, segment.Number)
 		}
 		return numbers, err
 	}
-	if damaged, err := check(createStore(t, getTestOptions(vfs.NewMem()), log)); err != nil || damaged != nil || checkedCount != size-10 {
-		t.Fatalf("intact store: damaged segments %v, %d entries checked, error %v", damaged, checkedCount, err)
+	if corrupt, err := check(createStore(t, getTestOptions(vfs.NewMem()), log)); err != nil || corrupt != nil || checkedCount != size-10 {
+		t.Fatalf("intact store: corrupt segments %v, %d entries checked, error %v", corrupt, checkedCount, err)
 	}
 	log.levels[0][5][0] ^= 1
 	log.levels[0][size-1][0] ^= 1
 	createStore(t, getTestOptions(fs), log)
 	flipBit(t, fs, getSegmentPath(1), 500)
 	flipBit(t, fs, getSegmentPath(3), len(readTestFile(t, fs, getSegmentPath(3)))-10)
-	if damaged, err := check(openStore(t, getTestOptions(fs))); !errors.Is(err, ErrCorrupt) || !slices.Equal(damaged, []uint64{0, 1, 3}) {
-		t.Errorf("damaged segments are %v, error %v", damaged, err)
+	if corrupt, err := check(openStore(t, getTestOptions(fs))); !errors.Is(err, ErrCorrupt) || !slices.Equal(corrupt, []uint64{0, 1, 3}) {
+		t.Errorf("corrupt segments are %v, error %v", corrupt, err)
 	}
 }
 

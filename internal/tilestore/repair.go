@@ -24,7 +24,7 @@ type Repairer struct {
 	repairCount atomic.Uint64
 }
 
-// CorruptSegments returns the sealed segments in which a read found damage that is not repaired.
+// CorruptSegments returns the sealed segments in which a read found corruption that is not repaired.
 func (r *Repairer) CorruptSegments() []uint64 {
 	_, end := r.segments.getSealedRange() // Open also reports files beyond the log, which nothing reads
 	return slices.DeleteFunc(r.segments.files.listCorrupt(), func(number uint64) bool { return number >= end })
@@ -53,7 +53,7 @@ func (r *Repairer) RepairSegment(number uint64, source BundleSource) error {
 	return errors.Join(repair.Commit(), repair.Close())
 }
 
-// CorruptBundles returns the indexes of the unsealed tiles whose bundle a read found damaged in the tail file.
+// CorruptBundles returns the indexes of the unsealed tiles whose bundle a read found corrupt in the tail file.
 func (r *Repairer) CorruptBundles() []uint64 { return r.segments.listCorruptBundles() }
 
 // RepairBundle replaces a bundle of CorruptBundles by compressed, and writes the tail file again.
@@ -78,7 +78,7 @@ func (r *Repairer) RepairBundle(tileIndex uint64, compressed []byte) error {
 		return fmt.Errorf("%w: the source's bundle %d does not match the leaf hashes", ErrConflict, tileIndex)
 	}
 	bundle.restoreCompressed(slices.Clone(compressed))
-	// Recovery: replayTail stops at the damaged record, so no later entry is durable until the file is replaced.
+	// Recovery: replayTail stops at the corrupt record, so no later entry is durable until the file is replaced.
 	err = r.writer.runWrite(func() error { return errors.Join(r.writer.closeTail(), r.writer.writeUnsynced()) })
 	bundle.isCorrupt.Store(err != nil)
 	return err
@@ -105,7 +105,7 @@ func (r *Repairer) ProbeSegment(ctx context.Context, number uint64) error {
 }
 
 // RecheckArchivedSegment removes an archived segment from CorruptSegments if a new download is intact, because
-// only a response may have been damaged. It reports whether it has.
+// only a response may have been corrupted. It reports whether it has.
 func (r *Repairer) RecheckArchivedSegment(ctx context.Context, number uint64) bool {
 	isIntact := r.segments.isArchived(number) && r.ProbeSegment(ctx, number) == nil && r.segments.checkSegment(number) == nil
 	if isIntact {

@@ -19,7 +19,7 @@ func listReplacedPaths(latestPath string) []string {
 	return paths
 }
 
-// Discard moves a store that is not open to options.ReplacedDirectory. An earlier store there may hold the
+// Discard moves a store that is not open to options.ReplacedDirectory. An earlier store there may contain the
 // last copy of its entries, so it gets a numeric suffix.
 //
 // Recovery: if a crash undoes a rename, the owner finds the same fault again.
@@ -49,7 +49,7 @@ func findReplacedPaths(options Options) []string {
 }
 
 // removeDuplicate deletes a segment that has just been written from the store at replacedPath, if it has the same
-// entries there, so that the disk need not hold the log twice. Any other file may be the last copy of its entries.
+// entries there, so that the disk need not store the log twice. Any other file may be the last copy of its entries.
 //
 // Recovery: the new file is durable first. A crash may leave the duplicate.
 func (w *logWriter) removeDuplicate(segment *memorySegment, replacedPath string) error {

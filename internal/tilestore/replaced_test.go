@@ -8,7 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestDiscardRejectsAtItsLimitUntilAStoreIsDeleted(t *testing.T) {
+func TestDiscardFailsAtItsLimitUntilAStoreIsDeleted(t *testing.T) {
 	options := getTestOptions(vfs.NewMem())
 	options.ReplacedDirectory = options.Directory + ".discarded"
 	for range maxReplacedStores {

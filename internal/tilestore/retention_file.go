@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/retention"
 )
 
-// The retention file holds what pruning and archiving must remember. Both have to work on a full disk, so the file has
+// The retention file contains what pruning and archiving must remember. Both have to work on a full disk, so the file has
 // two slots of a fixed size, which are overwritten alternately. Without an intact slot, as in a store of an earlier
 // release, no entry has an age, and a segment without a file below the last consecutive files counts as archived.
 const (
@@ -139,7 +139,7 @@ func (s *Store) SavePruningState(state PruningState) error {
 	})
 }
 
-// isArchived reports whether a segment that is not pruned may lack a file.
+// isArchived reports whether a segment that is not pruned may have no file.
 func (r *retentionRecord) isArchived(number uint64) bool {
 	return number < r.archivedEnd && !slices.Contains(r.skipped, number)
 }

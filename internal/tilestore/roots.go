@@ -16,7 +16,7 @@ const (
 )
 
 // rootsFile is an array of checksummed segment roots. It spares Open a read of every segment.
-// The records of pruned segments are unused: the manifest holds those roots.
+// The records of pruned segments are unused: the manifest contains those roots.
 type rootsFile struct {
 	directory   directory
 	file        vfs.File // nil until the first write
@@ -85,7 +85,7 @@ func (r *rootsFile) close() error {
 
 func seedRootChecksum(number int) uint32 { return uint32(number) }
 
-// parseRootRecord returns the root of a segment if data holds an intact record of it.
+// parseRootRecord returns the root of a segment if data contains an intact record of it.
 func parseRootRecord(data []byte, number int) (mtc.Hash, bool) {
 	if len(data) < (number+1)*rootRecordSize {
 		return mtc.Hash{}, false
@@ -94,7 +94,7 @@ func parseRootRecord(data []byte, number int) (mtc.Hash, bool) {
 	return mtc.Hash(root), ok
 }
 
-// recoverRoots loads the roots of the sealed segments. A root whose record is missing or damaged
+// recoverRoots loads the roots of the sealed segments. A root whose record is missing or corrupt
 // comes from the segment's header. The first segment with neither ends the sealed part of the log.
 func (w *logWriter) recoverRoots(prunedRoots []mtc.Hash) error {
 	data, err := w.directory.readFile(rootsName)

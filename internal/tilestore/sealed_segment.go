@@ -146,7 +146,7 @@ func (s sealedSegment) readEntries(tile int) ([][]byte, error) {
 	return entries, nil
 }
 
-// leafPath holds the two blocks that determine the path from one leaf to its segment's root.
+// leafPath contains the two blocks that determine the path from one leaf to its segment's root.
 type leafPath struct {
 	leaf       int
 	leafBlock  []byte // aliases buffer

@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// segmentReader reads the file of a verified segment while it holds only the hashes and one bundle. It checks each
-// bundle again, so damage after the verification fails the read.
+// segmentReader reads the file of a verified segment while it keeps only the hashes and one bundle. It checks each
+// bundle again, so corruption after the verification fails the read.
 type segmentReader struct {
 	sealed sealedSegment
 	hashes []byte  // the file before the first bundle

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// repairSpillName holds the bundles of a repair beyond Options.ResidentBytes.
+// repairSpillName is the file for the bundles of a repair beyond Options.ResidentBytes.
 const repairSpillName = "repair" + temporarySuffix
 
 // SegmentRepair collects the bundles of a sealed segment from a source that need not be trusted. A store has
@@ -65,7 +65,7 @@ func (r *SegmentRepair) Commit() error {
 	}
 	writer.syncMutex.Lock()
 	defer writer.syncMutex.Unlock()
-	// Recovery: a crash leaves the damaged file or the new one.
+	// Recovery: a crash leaves the corrupt file or the new one.
 	return writer.runWrite(func() error {
 		if err := segments.files.write(r.segment); err != nil {
 			return err

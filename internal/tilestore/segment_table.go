@@ -55,7 +55,7 @@ func (t *segmentTable) getRoots() []mtc.Hash {
 	return t.upper.levels[0][:t.sealedCount:t.sealedCount]
 }
 
-// isArchived reports whether a segment that is not pruned may lack a file.
+// isArchived reports whether a segment that is not pruned may have no file.
 func (t *segmentTable) isArchived(number uint64) bool {
 	record := t.retention.get()
 	return number < t.files.firstLocal.Load() && record.isArchived(number)
@@ -87,7 +87,7 @@ type segmentView struct {
 	memory   segmentSnapshot // otherwise
 }
 
-// locateSegment returns the segment that holds the entry at index.
+// locateSegment returns the segment that contains the entry at index.
 func (t *segmentTable) locateSegment(index uint64) (segmentView, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

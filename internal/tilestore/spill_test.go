@@ -84,10 +84,10 @@ func TestCorruptSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 	flipBit(t, fs, tailName, int(store.segments.unsealed[0].bundles[1].spill.offset)+20)
 	testutil.RequireNoError(t, store.Recover())
 	if _, err := store.ReadBundle(1); err == nil {
-		t.Error("a damaged bundle was read")
+		t.Error("a corrupt bundle was read")
 	}
 	if size := openStore(t, getSpillOptions(fs)).Size(); size != TileWidth {
-		t.Errorf("size is %d after a restart, expected the entries before the damage", size)
+		t.Errorf("size is %d after a restart, expected the entries before the corruption", size)
 	}
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+10), store.Sync()))
 	if numbers := store.Repairer.CorruptSegments(); !slices.Equal(numbers, []uint64{0}) {
@@ -162,7 +162,7 @@ func TestRepairAndArchivingKeepNoWholeSegmentInMemory(t *testing.T) {
 	expected, baseline := testutil.Must(os.ReadFile(path)), measureLiveHeap()
 	checkHeap := func(operation string) {
 		if growth := measureLiveHeap() - baseline; growth > largeSegmentBytes/4 {
-			t.Errorf("%s holds %d bytes for a segment of %d", operation, growth, largeSegmentBytes)
+			t.Errorf("%s keeps %d bytes for a segment of %d", operation, growth, largeSegmentBytes)
 		}
 	}
 	testutil.RequireNoError(t, store.Repairer.RepairSegment(0, func(tileIndex uint64) ([]byte, error) {
@@ -181,7 +181,7 @@ func TestRepairAndArchivingKeepNoWholeSegmentInMemory(t *testing.T) {
 	}
 }
 
-func TestSegmentThatIsCorruptDuringItsUploadIsNotArchived(t *testing.T) {
+func TestSegmentThatIsCorruptedDuringItsUploadIsNotArchived(t *testing.T) {
 	fs := vfs.NewMem()
 	options, archive := getTestOptions(fs), &observedArchive{memoryArchive: memoryArchive{objects: map[string][]byte{}}}
 	options.Archive = archive

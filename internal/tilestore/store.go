@@ -1,9 +1,3 @@
-// Package tilestore stores a Merkle tree log and reads it as tiles (c2sp.org/tlog-tiles) and proofs.
-//
-// The log is divided into segments of 2^SegmentHeight entries. A complete segment is an immutable
-// file. The incomplete last segment is held in memory and recorded in an append-only tail file.
-// The root of every segment, and the tree above those roots, are always in memory.
-// docs/reference/formats.md describes the files.
 package tilestore
 
 import (
@@ -71,8 +65,8 @@ type Store struct {
 
 // Open opens the store in options.Directory, or creates an empty one.
 //
-// After a crash the store holds a prefix of the appended entries that includes every synchronized
-// one. Damage to the tail file cannot be told from an interrupted write, so it shortens that
+// After a crash the store contains a prefix of the appended entries that includes every synchronized
+// one. Corruption of the tail file cannot be told from an interrupted write, so it shortens that
 // prefix: the caller compares Size with the size it has recorded, and fetches the rest again.
 func Open(options Options) (*Store, error) {
 	directory := directory{fs: options.FS, path: options.Directory}

@@ -19,12 +19,12 @@ type peak struct {
 	height  int
 }
 
-// locatePeak returns the peak that holds index, if subtree contains it.
+// locatePeak returns the peak that contains index, if subtree contains it.
 func locatePeak(subtree mtc.Subtree, index uint64) peak {
 	return peak{subtree, bits.Len64((index-subtree.Start)^subtree.Size()) - 1}
 }
 
-// suffixCache holds the hashes that the inclusion proofs of a peak share, which never change. It is
+// suffixCache contains the hashes that the inclusion proofs of a peak share, which never change. It is
 // direct-mapped: a peak displaces the one in its slot.
 type suffixCache [1 << suffixCacheBits]atomic.Pointer[cachedSuffix]
 

@@ -20,13 +20,13 @@ const (
 	tailHeaderSize = 8 + 2 + 4 // first index, entry count, bundle length
 	// tileRecordPrefixSize is the offset of the bundle in the record of a full tile.
 	tileRecordPrefixSize = tailHeaderSize + TileWidth*hashSize
-	// defaultResidentBytes of the tail file hold a whole segment of ordinary entries more than twice.
+	// defaultResidentBytes of the tail file contain a whole segment of ordinary entries more than twice.
 	defaultResidentBytes = 64 << 20
 	// tailWriteSize is the amount of records at which a Sync writes them before it encodes more.
 	tailWriteSize = 8 << 20
 )
 
-// tailRecord holds entries of one tile. A record of TileWidth entries has a compressed bundle and
+// tailRecord contains entries of one tile. A record of TileWidth entries has a compressed bundle and
 // supersedes the tile's earlier records. Any other has an uncompressed bundle and leaves the tile
 // partial.
 type tailRecord struct {
@@ -87,7 +87,7 @@ func (w *logWriter) replayTail() error {
 		}
 		record, length := parseTailRecord(data)
 		if length == 0 || !w.replayRecord(record, offset) {
-			w.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, damaged or superseded",
+			w.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, corrupt or superseded",
 				"directory", w.directory.path, "size", w.segments.size, "ignored_bytes", file.Size-offset)
 			break
 		}
@@ -140,14 +140,14 @@ type tailWriter struct {
 	file          vfs.File
 	size          int64
 	bundleOffsets []int64 // of the full tiles of the last writeRecords
-	entryCount    int     // entries of the segment that the file holds
+	entryCount    int     // entries of the segment that the file contains
 	partialBytes  int     // length of the bundle of the last entryCount%TileWidth of them
 	buffer        []byte  // reused between writes
 }
 
-// replaceTail starts a tail file that holds segment.
+// replaceTail starts a tail file that contains segment.
 //
-// Recovery: a crash leaves the old tail file or the new one, and each holds every synchronized
+// Recovery: a crash leaves the old tail file or the new one, and each contains every synchronized
 // entry that is not in a durable segment file.
 func (w *logWriter) replaceTail(segment segmentSnapshot) (*tailWriter, error) {
 	t := &tailWriter{directory: w.directory, residentBytes: w.residentBytes}

@@ -26,7 +26,7 @@ func ParseSealedSizePath(path string) (nonce Nonce, ok bool) {
 	return nonce, FormatSealedSizePath(nonce) == path
 }
 
-// NonceTree is a Merkle tree (RFC 9162) of nonces, so that one signature answers any number of requests.
+// NonceTree is a Merkle tree (RFC 9162) of nonces, so that one signature covers any number of requests.
 type NonceTree struct {
 	size   int64
 	hashes []tlog.Hash
@@ -94,7 +94,7 @@ func VerifySealedSize(ca *mtc.Verifier, origin string, nonce Nonce, body []byte)
 		err = ca.VerifyStatement(mtc.LabelSealedSize, marshalSealedSizeStatement(origin, size, root), signature)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("the sealed size %d is forged or answers another request: %w", size, err)
+		return 0, fmt.Errorf("the sealed size %d is forged or belongs to another request: %w", size, err)
 	}
 	return size, nil
 }

@@ -10,9 +10,9 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Paths that are specific to mtca. Both work while the mirror is below its floor.
+// Paths that are specific to mtca. Both work while the mirror is below its minimum size.
 const (
-	// PathAddSeal, below the submission prefix, stores one SignedSeal and answers with status 204.
+	// PathAddSeal, below the submission prefix, stores one SignedSeal and responds with status 204.
 	PathAddSeal = "/add-seal"
 	// PathSeals, below a log's prefix, gives the concatenation of the stored ones.
 	PathSeals = "/seals"

@@ -25,7 +25,7 @@ const (
 	PathSignSubtree   = "/sign-subtree"
 )
 
-// Paths below a log's prefix. PathSealedSize is specific to mtca: a reader answers it with the
+// Paths below a log's prefix. PathSealedSize is specific to mtca: a reader responds to it with the
 // size of the largest checkpoint that the CA may have signed, in the format of MarshalSize.
 const (
 	PathCheckpoint = "/checkpoint"
@@ -33,7 +33,7 @@ const (
 )
 
 // Paths below a log's prefix on a mirror, which are specific to mtca. They give the checkpoints on
-// its disk with only the log's signature, or status 204, also while the mirror is below its floor.
+// its disk with only the log's signature, or status 204, also while the mirror is below its minimum size.
 const (
 	PathPendingCheckpoint = "/pending-checkpoint"
 	PathStoredCheckpoint  = "/stored-checkpoint" // the mirror checkpoint, if its entries are present

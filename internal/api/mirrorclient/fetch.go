@@ -22,7 +22,7 @@ var ErrForbidden = errors.New("status 403")
 // Otherwise the checkpoint has the given origin and a verified signature of logVerifier.
 func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin string, logVerifier *mtc.Verifier, done func(*mtc.SignedCheckpoint, error)) {
 	request := &Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: fetchTimeout}
-	exchangeMessages(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
+	sendRequest(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
 		switch response.StatusCode {
 		case http.StatusOK:
 			return parseCheckpoint(response.Body, origin, logVerifier)
@@ -56,7 +56,7 @@ func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath, origin s
 	nonce mirrorapi.Nonce, done func(uint64, error),
 ) {
 	request := &Request{Path: logPath + mirrorapi.FormatSealedSizePath(nonce), Timeout: fetchTimeout}
-	exchangeMessages(loop, transport, request, func(response *Response) (uint64, error) {
+	sendRequest(loop, transport, request, func(response *Response) (uint64, error) {
 		if response.StatusCode != http.StatusOK {
 			return 0, response.newStatusError()
 		}
@@ -64,8 +64,8 @@ func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath, origin s
 	}, done)
 }
 
-// exchangeMessages sends request, runs decode off the loop, and then done on the loop.
-func exchangeMessages[T any](loop eventloop.Loop, transport Transport, request *Request, decode func(*Response) (T, error), done func(T, error)) {
+// sendRequest sends request, runs decode off the loop, and then done on the loop.
+func sendRequest[T any](loop eventloop.Loop, transport Transport, request *Request, decode func(*Response) (T, error), done func(T, error)) {
 	transport.Send(request, func(response *Response, err error) {
 		var result T
 		loop.Go(func() {

@@ -24,7 +24,7 @@ var errPathRecovered = errors.New("aborted, because the request stalled in a net
 //
 // TCP doubles its retransmission timeout at both ends, so a connection resumes up to the outage's duration after its end. A short
 // timeout for requests would also abort those to a server that is merely slow. Connection attempts tell the two apart, because
-// the server's kernel answers them (journal/fixes/mirrors/mirror-path-outage.md).
+// the server's kernel acknowledges them (journal/fixes/mirrors/mirror-path-outage.md).
 type pathMonitor struct {
 	mutex      sync.Mutex
 	address    string // the remote address of the last connection, or empty

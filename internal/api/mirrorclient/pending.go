@@ -24,7 +24,7 @@ var ErrUnknownOrigin = errors.New("status 404 for the log's origin")
 // is errors.ErrUnsupported if the mirror does not serve mirrorapi.PathPendingCheckpoint for origin.
 func FetchPendingCheckpoint(loop eventloop.Loop, transport Transport, origin string, logVerifier *mtc.Verifier, done func(*mtc.SignedCheckpoint, error)) {
 	request := &Request{Path: "/" + mtc.OriginHash(origin) + mirrorapi.PathPendingCheckpoint, Timeout: fetchTimeout}
-	exchangeMessages(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
+	sendRequest(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
 		return response.ParseCheckpoint(origin, logVerifier)
 	}, done)
 }
@@ -40,7 +40,7 @@ func (r *Response) ParseCheckpoint(origin string, logVerifier *mtc.Verifier) (*m
 	return nil, r.newExtensionError()
 }
 
-// newExtensionError is newStatusError for a path that tlog-mirror does not define. Object stores answer 403 for a missing key.
+// newExtensionError is newStatusError for a path that tlog-mirror does not define. Object stores return 403 for a missing key.
 func (r *Response) newExtensionError() error {
 	if r.StatusCode == http.StatusNotFound || r.StatusCode == http.StatusForbidden {
 		return fmt.Errorf("%w: %w", errors.ErrUnsupported, r.newStatusError())
@@ -60,7 +60,7 @@ func FetchPendingSize(loop eventloop.Loop, transport Transport, origin string, l
 		_, err := body.Write(tilestore.AppendGzipMember(nil, probe.Marshal()))
 		return err
 	}}
-	exchangeMessages(loop, transport, request, func(response *Response) (struct{}, error) {
+	sendRequest(loop, transport, request, func(response *Response) (struct{}, error) {
 		if response.StatusCode == http.StatusNotFound {
 			return struct{}{}, ErrUnknownOrigin
 		}
@@ -96,7 +96,7 @@ func submitEmptyCheckpoint(loop eventloop.Loop, transport Transport, origin stri
 		}
 		submission := mirrorapi.AddCheckpointRequest{Checkpoint: &mtc.SignedCheckpoint{Checkpoint: empty, Signatures: []mtc.NoteSignature{signature}}}
 		request := &Request{Path: mirrorapi.PathAddCheckpoint, Body: submission.Marshal(), Timeout: fetchTimeout}
-		exchangeMessages(loop, transport, request, (*Response).parsePendingSize, done)
+		sendRequest(loop, transport, request, (*Response).parsePendingSize, done)
 	})
 }
 

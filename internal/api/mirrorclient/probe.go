@@ -22,9 +22,9 @@ const (
 
 var errCosigningStopped = errors.New("the mirror reports that it has stopped cosigning")
 
-// Probe finds out whether a mirror responds, whatever the log holds. It gets the checkpoint's path below the
+// Probe finds out whether a mirror responds, whatever the log contains. It gets the checkpoint's path below the
 // submission prefix, because the monitoring prefix may be a cache that outlives the mirror. Any status but a
-// server error counts: a mirror answers 404 before its first checkpoint, or if its prefixes differ. A mirror that
+// server error counts: a mirror returns 404 before its first checkpoint, or if its prefixes differ. A mirror that
 // reports mirrorapi.CosigningStopped does not count. Its methods run on the loop.
 type Probe struct {
 	loop      eventloop.Loop

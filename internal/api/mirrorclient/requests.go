@@ -22,7 +22,7 @@ import (
 
 var errInconsistent = errors.New("the checkpoint does not extend the mirror's pending checkpoint")
 
-// postText builds a text body off the loop and exchanges it.
+// postText builds a text body off the loop and sends it.
 func postText[T any](u *Uploader, path string, build func() ([]byte, error), decode func(*Response) (T, error), done func(T, error)) {
 	request := &Request{Path: path, Timeout: requestTimeout}
 	var err error
@@ -33,7 +33,7 @@ func postText[T any](u *Uploader, path string, build func() ([]byte, error), dec
 			var zero T
 			done(zero, fmt.Errorf("build %s request: %w", path, err))
 		default:
-			exchangeMessages(u.config.Loop, u.config.Transport, request, decode, done)
+			sendRequest(u.config.Loop, u.config.Transport, request, decode, done)
 		}
 	})
 }
@@ -79,7 +79,7 @@ type uploadReply struct {
 	needsWholeUpload bool                  // 500 for a partial upload
 }
 
-// isBehind reports whether the mirror refused the request because it did not have target's checkpoint.
+// isBehind reports whether the mirror rejected the request because it did not have target's checkpoint.
 func (r *uploadReply) isBehind(target *Target) bool {
 	return r.info != nil && r.info.PendingSize < target.Checkpoint.Size
 }
@@ -101,7 +101,7 @@ func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, erro
 		request.ProcessingTime = time.Duration(header.End-header.Start) * integrationTimePerEntry
 	}
 	isPartial := header.CountPackages() > uint64(packageLimit)
-	exchangeMessages(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
+	sendRequest(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
 		u.observeHeader(response)
 		switch response.StatusCode {
 		case http.StatusOK:
@@ -151,7 +151,7 @@ func appendStoredMember(destination, data []byte) []byte {
 	return buffer.Bytes()
 }
 
-// writeUpload writes the header and at most packageLimit packages, holding one at a time. With
+// writeUpload writes the header and at most packageLimit packages, with one in memory at a time. With
 // asMembers each part is a gzip member (RFC 1952, section 2.2), so that a full bundle goes out as it is
 // stored: it is compressed once, however many mirrors receive it. This function compresses nothing. An upload has at most
 // two partial bundles, and compressing them for each mirror was a tenth of the leader's CPU time.

@@ -11,7 +11,7 @@ import (
 // AddSeal calls done on the loop, with nil once the mirror has stored signed. transport is the submission prefix.
 func AddSeal(loop eventloop.Loop, transport Transport, signed *mirrorapi.SignedSeal, done func(error)) {
 	request := &Request{Path: mirrorapi.PathAddSeal, Body: signed.Marshal(), Timeout: fetchTimeout}
-	exchangeMessages(loop, transport, request, func(response *Response) (struct{}, error) {
+	sendRequest(loop, transport, request, func(response *Response) (struct{}, error) {
 		if response.StatusCode != http.StatusNoContent {
 			return struct{}{}, response.newStatusError()
 		}
@@ -22,7 +22,7 @@ func AddSeal(loop eventloop.Loop, transport Transport, signed *mirrorapi.SignedS
 // FetchSeals calls done on the loop with the result of ParseSeals for the mirror's seals of origin.
 func FetchSeals(loop eventloop.Loop, transport Transport, origin string, logVerifier *mtc.Verifier, done func([]mtc.Checkpoint, error)) {
 	request := &Request{Path: "/" + mtc.OriginHash(origin) + mirrorapi.PathSeals, Timeout: fetchTimeout}
-	exchangeMessages(loop, transport, request, func(response *Response) ([]mtc.Checkpoint, error) {
+	sendRequest(loop, transport, request, func(response *Response) ([]mtc.Checkpoint, error) {
 		return response.ParseSeals(origin, logVerifier)
 	}, done)
 }

@@ -120,7 +120,7 @@ func TestFetchAcceptsOnlyWhatTheLogSigned(t *testing.T) {
 		{200, otherCA.SignCheckpoint(10).Marshal(), "error", "error"},
 		{200, otherLog.SignCheckpoint(10).Marshal(), "error", "error"},
 		{200, mirrorapi.MarshalSize(7), "error", "error"}, // not signed
-		{404, mirrorapi.MarshalSize(0), "none", "error"},  // a wrong URL must not give the floor 0
+		{404, mirrorapi.MarshalSize(0), "none", "error"},  // a wrong URL must not give the minimum size 0
 		{503, log.SignCheckpoint(10).Marshal(), "error", "error"},
 		{302, log.SignCheckpoint(10).Marshal(), "error", "error"},
 	} {

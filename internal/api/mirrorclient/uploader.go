@@ -1,5 +1,3 @@
-// Package mirrorclient is the CA's side of c2sp.org/tlog-mirror: one upload loop per mirror, and
-// the requests with which restarted nodes detect a rollback.
 package mirrorclient
 
 import (
@@ -47,7 +45,7 @@ type Config struct {
 	Transport Transport     // to the mirror's submission prefix
 	Verifier  *mtc.Verifier // the mirror's cosigner
 	Origin    string
-	Store     *tilestore.Store // holds every entry of every target
+	Store     *tilestore.Store // contains every entry of every target
 	// OnStored, if not nil, runs on the loop each time the mirror returns its cosignature of a target's checkpoint.
 	// It reports whether the subtrees are needed even if that target is not the newest.
 	OnStored   func(size uint64, signature mtc.NoteSignature) (needsSubtrees bool)
@@ -65,7 +63,7 @@ type Target struct {
 	Subtrees   [2]mtc.Subtree
 }
 
-// Result holds a mirror's verified cosignatures for a Target.
+// Result contains a mirror's verified cosignatures for a Target.
 type Result struct {
 	Size                uint64
 	Subtrees            [2]mtc.Subtree
@@ -82,12 +80,8 @@ type Status struct {
 	FailureCount uint64 // failed attempts since the start
 }
 
-// Uploader keeps one mirror up to date with the newest target. It holds no queue, only a cursor
-// into the tile store, so a slow mirror costs constant memory. Its methods run on the loop.
-//
-// One attempt is add-checkpoint, and add-entries until the mirror cosigns. The sign-subtree requests that follow overlap
-// the next attempt. A new target never cancels an attempt, because a slow mirror would then never finish one. Such a
-// mirror skips to the newest target instead.
+// Uploader keeps one mirror up to date with the newest target. The sign-subtree requests of one attempt overlap the next
+// attempt. Its methods run on the loop.
 type Uploader struct {
 	config Config
 	status Status
@@ -96,7 +90,7 @@ type Uploader struct {
 	isDeferred   bool    // no attempt is due for target
 	requested    *Target // the last one whose subtrees were requested; nil if that has failed
 	reported     *Target // requested, once it was passed to OnCosigned
-	signingCount int     // of targets with unanswered sign-subtree requests
+	signingCount int     // of targets with outstanding sign-subtree requests
 
 	// What is known of the mirror. Every 409 corrects it, backwards too.
 	pendingSize  uint64
@@ -105,7 +99,7 @@ type Uploader struct {
 	packageLimit int
 	// readsMembers means that its last response allowed several gzip members. It is set off the loop.
 	readsMembers atomic.Bool
-	// uploadDelay is the time after which add-entries follows an unanswered add-checkpoint. It doubles
+	// uploadDelay is the time after which add-entries follows an outstanding add-checkpoint. It doubles
 	// whenever add-entries arrives too early, and halves in about 180 attempts.
 	uploadDelay time.Duration
 
@@ -215,20 +209,20 @@ func (u *Uploader) startAttempt() {
 	})
 }
 
-func (u *Uploader) continueAttempt(answered *attempt) {
-	if answered.conflictSize != nil {
+func (u *Uploader) continueAttempt(current *attempt) {
+	if current.conflictSize != nil {
 		u.cursor = unknownCursor
-		u.adoptPendingSize(*answered.conflictSize)
+		u.adoptPendingSize(*current.conflictSize)
 		return
 	}
-	target := answered.target
+	target := current.target
 	u.status.Excluded = false
 	u.pendingSize, u.ticket = target.Checkpoint.Size, nil
-	if answered.upload == nil || answered.upload.isBehind(target) {
+	if current.upload == nil || current.upload.isBehind(target) {
 		u.uploadEntries(target)
 		return
 	}
-	u.handleUploadReply(target, *answered.upload)
+	u.handleUploadReply(target, *current.upload)
 }
 
 // adoptPendingSize starts again from the pending checkpoint that a 409 response named.
@@ -248,7 +242,7 @@ func (u *Uploader) adoptPendingSize(size uint64) {
 	u.followConflict(u.startAttempt)
 }
 
-// followConflict calls next, unless the mirror keeps answering without making progress.
+// followConflict calls next, unless the mirror keeps responding without making progress.
 func (u *Uploader) followConflict(next func()) {
 	if u.conflictCount++; u.conflictCount > maxConflictCount {
 		u.retryLater(fmt.Errorf("no progress after %d corrections by the mirror", maxConflictCount))

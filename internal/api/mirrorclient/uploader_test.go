@@ -107,7 +107,7 @@ func TestIdleUploaderOnlyProbesAndStopEndsThat(t *testing.T) {
 	}
 }
 
-// Targets arrive faster than the mirror answers, and it takes one package per request.
+// Targets arrive faster than the mirror responds, and it takes one package per request.
 func TestSlowMirrorAdvancesAndSkipsTargets(t *testing.T) {
 	const size = 20000
 	cluster, m := startCluster(t, size, 1)

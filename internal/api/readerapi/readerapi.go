@@ -108,7 +108,7 @@ type SerialStatus struct {
 	IsRevokedByOperator bool
 	// Entry may be unknown for a certificate whose entry is pruned or in the archive.
 	Entry EntrySummary
-	// IsStale means that the status may lack a revocation or window that is older than MaxViewAge.
+	// IsStale means that the status may be missing a revocation or window that is older than MaxViewAge.
 	IsStale bool
 }
 
@@ -124,7 +124,7 @@ type BlockedKeysRequest struct {
 // MaxListedKeys bounds BlockedKeys.Hashes. It is part of the protocol.
 const MaxListedKeys = 1 << 16
 
-// BlockedKeys holds SHA-256 hashes of SubjectPublicKeyInfo structures. Fewer than MaxListedKeys mean that
+// BlockedKeys contains SHA-256 hashes of SubjectPublicKeyInfo structures. Fewer than MaxListedKeys mean that
 // the caller has every key.
 type BlockedKeys struct {
 	Hashes []mtc.Hash
@@ -140,7 +140,7 @@ type EntryRequest struct {
 	Expected []byte
 }
 
-// EntryReport is all that a reader holds about one entry.
+// EntryReport is all that a reader stores about one entry.
 type EntryReport struct {
 	Entry      []byte                      // empty if the entry is beyond the certified size
 	Batch      *sequencerapi.SignedSubtree // nil once the entry has expired and its batch record is deleted

@@ -28,7 +28,7 @@ type Account struct {
 	// ExternalBinding is the JWS of RFC 8555, Section 7.3.4, if there was one.
 	ExternalBinding []byte
 	CreatedAt       int64 // Unix seconds
-	// UpdateIDs holds the IDs of the latest updates, newest first and without gaps. A frontend finds in
+	// UpdateIDs contains the IDs of the latest updates, newest first and without gaps. A frontend finds in
 	// it whether a repeated UpdateAccount call has committed.
 	UpdateIDs []uint64
 	// Suspended is set by an operator, and unlike Deactivated is reversible.
@@ -54,10 +54,10 @@ type AccountRequest struct {
 	WithDiversions bool
 }
 
-// AccountReply holds the current state of an account, or nil if it does not exist.
+// AccountReply contains the current state of an account, or nil if it does not exist.
 type AccountReply struct {
 	Account *Account
-	// Diversions holds the distinct Order.WorkingShards of the shard's orders that may still count for a renewal.
+	// Diversions contains the distinct Order.WorkingShards of the shard's orders that may still count for a renewal.
 	Diversions [][]uint16
 	// HasOrdersPlacedByAccount means that an order without IsPlacedByName may still count for a renewal.
 	HasOrdersPlacedByAccount bool
@@ -105,6 +105,6 @@ var (
 	// UpdateAccount stores the account with the next version if its Version is current.
 	UpdateAccount = rpc.NewMethod[Account, AccountReply](401, "shard.UpdateAccount", rpc.RoleFrontend)
 	GetKeyClaim   = rpc.NewMethod[KeyRequest, KeyClaim](402, "shard.GetKeyClaim", rpc.RoleFrontend)
-	// ClaimKey returns the claim that holds afterwards.
+	// ClaimKey returns the claim that is in effect afterwards.
 	ClaimKey = rpc.NewMethod[ClaimRequest, KeyClaim](403, "shard.ClaimKey", rpc.RoleFrontend)
 )

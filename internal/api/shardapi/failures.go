@@ -52,7 +52,7 @@ type FailureStreak struct {
 	FirstTime, LastTime int64
 }
 
-// HasExpired also holds for a streak that is dated over a day ahead, because a clock was wrong.
+// HasExpired is also true for a streak that is dated over a day ahead, because a clock was wrong.
 func (s *FailureStreak) HasExpired(now time.Time) bool {
 	age := now.Sub(time.Unix(s.LastTime, 0))
 	return age > StreakLifetime || age < -24*time.Hour

@@ -1,4 +1,4 @@
-// Package shardapi defines the records that a shard stores and the calls that it answers.
+// Package shardapi defines the records that a shard stores and the calls that it serves.
 package shardapi
 
 import (

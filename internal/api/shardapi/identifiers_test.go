@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOrderIDHoldsItsShardAndTime(t *testing.T) {
+func TestOrderIDContainsItsShardAndTime(t *testing.T) {
 	now := time.UnixMilli(1_800_000_000_123)
 	id := NewOrderID(1023, now)
 	if parsed, ok := ParseOrderID(id.String()); !ok || parsed != id || id.Shard() != 1023 || !id.CreatedAt().Equal(now) {

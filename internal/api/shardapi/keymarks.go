@@ -8,7 +8,7 @@ import "heliotrope.example/mtca/internal/rpc"
 // one of them marks a key before that shard gets a claim on it. Any one shard may therefore be down, and only registrations and
 // key changes pay for that (journal/account-key-witnesses.md). Marks are never deleted, and prove nothing by their presence.
 //
-// A witness lacks the marks of older claims after the upgrade to format version 3, and after it has lost data. It then has no
+// A witness is missing the marks of older claims after the upgrade to format version 3, and after it has lost data. It then has no
 // complete KeyCursor for that shard, until a frontend has copied all of that shard's keys.
 
 // ListWitnesses returns the witnesses of the keys of source, in the order of preference. With under 3 account shards there are none.
@@ -25,7 +25,7 @@ type KeyCursor struct {
 	IsComplete bool
 }
 
-// KeyPage holds the claimed keys from Start up to End.
+// KeyPage contains the claimed keys from Start up to End.
 type KeyPage struct {
 	Thumbprints []Thumbprint
 	Start, End  KeyCursor
@@ -44,7 +44,7 @@ type KeyMarkRequest struct {
 	Thumbprint Thumbprint
 }
 
-// KeyMarkReply holds what a witness knows about a key and about its shard.
+// KeyMarkReply contains what a witness knows about a key and about its shard.
 type KeyMarkReply struct {
 	IsMarked bool
 	Cursor   KeyCursor

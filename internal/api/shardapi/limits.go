@@ -18,9 +18,9 @@ const (
 	ActionCheck Action = iota
 	// ActionCharge is ActionCheck, and counts the event.
 	ActionCharge
-	// ActionCount counts the event even at the limit, and ends its hold.
+	// ActionCount counts the event even at the limit, and ends its reservation.
 	ActionCount
-	// ActionReserve reserves one event of the allowance for ReservationLifetime. An event has at most one hold.
+	// ActionReserve reserves one event of the allowance for ReservationLifetime. An event has at most one reservation.
 	ActionReserve
 	// ActionRefund reverts the ActionCharge or ActionReserve of the same event.
 	ActionRefund
@@ -36,15 +36,15 @@ type QuotaRequest struct {
 	Count  int64
 	Period time.Duration
 	Action Action
-	// WaivedBy is the lowest exemption with which a new order skips the demand. Only OrderLimits.QuotaRequests uses it.
+	// WaivedBy is the lowest exemption with which a new order skips the quota request. Only OrderLimits.QuotaRequests uses it.
 	WaivedBy Exemption
 }
 
-// Event is a set of demands that a shard grants or rejects together.
+// Event is a set of quota requests that a shard grants or rejects together.
 type Event struct {
 	// ID makes an event count once, however often it is sent. It is 0 inside a command that is idempotent itself.
 	ID uint64
-	// Job identifies the sender. A charge that two jobs have demanded is not refunded, because the other may rely on it.
+	// Job identifies the sender. A charge that two jobs have requested is not refunded, because the other may rely on it.
 	Job           JobID
 	QuotaRequests []QuotaRequest
 }
@@ -55,17 +55,17 @@ func (id OrderID) GetEventID() uint64 { return binary.BigEndian.Uint64(id[8:]) |
 // GetEventID returns the Event.ID of the authorization's validation.
 func (id AuthorizationID) GetEventID() uint64 { return id.Order.GetEventID() ^ (uint64(id.Index) + 1) }
 
-// Rejection names the demand that has rejected an event.
+// Rejection names the quota request that has rejected an event.
 type Rejection struct {
 	Key uint64
-	// Wait is the time until the limit allows an event, or 0 if holds have the rest of the allowance.
+	// Wait is the time until the limit allows an event, or 0 if reservations have the rest of the allowance.
 	Wait time.Duration
 }
 
-// EventsRequest holds independent events, which are applied in order.
+// EventsRequest contains independent events, which are applied in order.
 type EventsRequest struct{ Events []Event }
 
-// EventsReply holds a refusal or nil for each event.
+// EventsReply contains a rejection or nil for each event.
 type EventsReply struct{ Rejections []*Rejection }
 
 // Precedent says who has recently obtained a certificate for exactly the identifiers of an order.
@@ -94,11 +94,11 @@ const (
 	ExemptionRequested
 )
 
-// OrderLimits holds what the leader needs to select the exemption of a new order, and to apply the remaining limits.
+// OrderLimits contains what the leader needs to select the exemption of a new order, and to apply the remaining limits.
 type OrderLimits struct {
 	// QuotaRequests has those on this shard's counters.
 	QuotaRequests []QuotaRequest
-	// MinExemption is the lowest exemption for which the frontend has applied every demand on other shards.
+	// MinExemption is the lowest exemption for which the frontend has applied every quota request on other shards.
 	MinExemption Exemption
 	// Precedent is the highest that other shards have reported.
 	Precedent Precedent

@@ -11,7 +11,7 @@ import (
 //msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest LeaderTime
 //msgp:vartuple SerialRequest IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
 
-// MaxWait is the longest time for which a shard holds a reply until the order is certified.
+// MaxWait is the longest time for which a shard delays a reply until the order is certified.
 const MaxWait = 2 * time.Second
 
 // SerialRequest names a certified entry.
@@ -40,19 +40,19 @@ type CreateOrderRequest struct {
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.
 type ReplacementClaim struct{ Replaced, Previous, Replacement OrderID }
 
-// ReplacementReply names the order whose claim holds.
+// ReplacementReply names the order whose claim is in effect.
 type ReplacementReply struct{ ID OrderID }
 
 // OrderRequest reads an order.
 type OrderRequest struct {
 	ID OrderID
-	// WaitMilliseconds holds the reply while the order's entry awaits certification.
+	// WaitMilliseconds delays the reply while the order's entry awaits certification.
 	WaitMilliseconds uint16
-	// WithIssuance adds the issuance record of a valid order, whose validations the reply may then lack.
+	// WithIssuance adds the issuance record of a valid order, whose validations the reply may then omit.
 	WithIssuance bool
 }
 
-// OrderReply holds the state of an order, or nil if it does not exist.
+// OrderReply contains the state of an order, or nil if it does not exist.
 type OrderReply struct {
 	State    *OrderState
 	Issuance *Issuance
@@ -74,7 +74,7 @@ type LeaderTime struct {
 	Monotonic time.Duration
 }
 
-// AuthorizationReply holds one authorization. Order lacks Identifiers and Reused, and is nil if
+// AuthorizationReply contains one authorization. Order omits Identifiers and Reused, and is nil if
 // the authorization does not exist.
 type AuthorizationReply struct {
 	Order      *Order
@@ -112,13 +112,13 @@ type FinalizeRequest struct {
 	// LeaseEnd, unless it is nil, is the end of the frontend's lease on the order's account. Only that term's leader
 	// accepts the request, and only before then, so that no entry is accepted once a deactivation is visible.
 	LeaseEnd *LeaderTime
-	// Charges holds the demands on this shard's counters, which only the request that adds the entry applies.
+	// Charges contains the quota requests on this shard's counters, which only the request that adds the entry applies.
 	Charges []QuotaRequest
 	// CAIndex selects the CA that the entry names as its issuer.
 	CAIndex int
 }
 
-// IssuanceReply holds an issuance record, or nil if it does not exist.
+// IssuanceReply contains an issuance record, or nil if it does not exist.
 type IssuanceReply struct {
 	Issuance *Issuance
 	// IsUnverified means that an earlier release wrote the record, and that the log may have a null entry instead.
@@ -131,7 +131,7 @@ type ListOrdersRequest struct {
 	After   OrderID
 }
 
-// ListOrdersReply holds one page of orders that are not invalid. Last is the next request's
+// ListOrdersReply contains one page of orders that are not invalid. Last is the next request's
 // After, or nil at the end.
 type ListOrdersReply struct {
 	Orders []OrderID
@@ -144,9 +144,9 @@ type ControlRequest struct {
 	Identifiers []acme.Identifier
 }
 
-// ControlReply holds what one shard knows about the identifiers of a ControlRequest.
+// ControlReply contains what one shard knows about the identifiers of a ControlRequest.
 type ControlReply struct {
-	// Times holds for each identifier the time of its latest successful validation, in Unix seconds, or 0.
+	// Times contains for each identifier the time of its latest successful validation, in Unix seconds, or 0.
 	// One that is older than ValidationLifetime may be missing. A deactivated authorization does not count.
 	Times []int64
 	// Precedent is that of an order with exactly these identifiers.
@@ -168,6 +168,6 @@ var (
 	ListOrders       = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
 	GetControl       = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
 	ClaimReplacement = rpc.NewMethod[ReplacementClaim, ReplacementReply](418, "shard.ClaimReplacement", rpc.RoleFrontend)
-	// CancelReplacement is GetOrder for the holder of a claim. If that order does not exist, it can never be created afterwards.
+	// CancelReplacement is GetOrder for the order that has a claim. If that order does not exist, it can never be created afterwards.
 	CancelReplacement = rpc.NewMethod[OrderRequest, OrderReply](419, "shard.CancelReplacement", rpc.RoleFrontend)
 )

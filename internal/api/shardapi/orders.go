@@ -38,7 +38,7 @@ type Order struct {
 	Identifiers []acme.Identifier
 	// TokenSeed is the random value from which the challenge tokens are derived.
 	TokenSeed [16]byte
-	// Reused is empty, or holds for each identifier the authorization of an earlier order on the
+	// Reused is empty, or contains for each identifier the authorization of an earlier order on the
 	// same shard, or the zero value. The shard sets it.
 	Reused  []AuthorizationID
 	Profile string
@@ -103,7 +103,7 @@ type Validation struct {
 	Time    int64 // Unix seconds at the start of the successful validation, or 0
 	Problem *acme.Problem
 	Job     JobID // unused; format version 2 stored it in ValidationFailed
-	// Thumbprint is that of the account key which answered the challenge, in base64url. It is set in ValidationStarted.
+	// Thumbprint is that of the account key which responded to the challenge, in base64url. It is set in ValidationStarted.
 	Thumbprint string
 	// SkippedLabelCount selects the ancestor of the identifier at which dns-persist-01 validates.
 	SkippedLabelCount uint8
@@ -203,8 +203,8 @@ func parseShardTime(seconds int64) time.Time {
 	return time.Unix(seconds, 0)
 }
 
-// DescribeRejection returns the answer to a finalize request for an order that is neither processing nor valid. The stored
-// cause may be a server error, but repeating the request cannot help, so the answer never is one.
+// DescribeRejection returns the response to a finalize request for an order that is neither processing nor valid. The stored
+// cause may be a server error, but repeating the request cannot help, so the response never is one.
 func (s *OrderState) DescribeRejection() *acme.Problem {
 	switch cause := s.Finalization.Problem; {
 	case cause == nil:
@@ -276,11 +276,11 @@ type Issuance struct {
 	Validations   []Evidence // by identifier
 	// IsNull means that the log has a null entry instead. The record stays, because runs have no gaps.
 	IsNull bool
-	// HasPassedLimit marks a replacement that has used ExemptionRevocation, because a rate limit would have refused it.
+	// HasPassedLimit marks a replacement that has used ExemptionRevocation, because a rate limit would have rejected it.
 	HasPassedLimit bool
 	// AccountKeyHash is passed on as sequencerapi.RunEntry.AccountKeyHash.
 	AccountKeyHash mtc.Hash
-	// HasUnchargedNames marks a replacement without a precedent that has used ExemptionRequested, after a refusal.
+	// HasUnchargedNames marks a replacement without a precedent that has used ExemptionRequested, after a rejection.
 	HasUnchargedNames bool
 	// ClientAddress is that of the finalize request, for the audit trail.
 	ClientAddress []byte `msg:",zerocopy"`

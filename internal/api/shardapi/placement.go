@@ -15,7 +15,7 @@ type Placement uint64
 // spread over all shards.
 func PlaceByName(first acme.Identifier) Placement { return placeByHash(nil, first) }
 
-// PlaceByAccount returns the placement of the orders that lack Order.IsPlacedByName.
+// PlaceByAccount returns the placement of the orders without Order.IsPlacedByName.
 func PlaceByAccount(owner AccountID, first acme.Identifier) Placement {
 	return placeByHash(owner[:], first)
 }

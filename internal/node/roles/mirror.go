@@ -33,7 +33,7 @@ func (e *Environment) startMirror() (*Role, error) {
 		return &status, err
 	})
 	mirror.OverrideMinimumSizes.Handle(e.Admin, func(_ context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
-		return &admin.Empty{}, server.OverrideFloor(request.Origins...)
+		return &admin.Empty{}, server.OverrideMinimumSizes(request.Origins...)
 	})
 	e.Logs.StartMaintenance(e.Loop, e.Logger, e.Registry, func() []maintenance.Log { return e.listMirrorMaintenance(server, *cas.Load()) })
 	e.Listeners.ServePublic(server, e.WaitForCPU)

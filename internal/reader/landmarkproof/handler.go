@@ -44,7 +44,7 @@ func NewHandler(hashes mtc.HashReader, getSize func(number uint64) (size uint64,
 	return (&handler{hashes, getSize, otter.Must(&otter.Options[partKey, []byte]{MaximumSize: maxCachedParts})}).serveRequest
 }
 
-// serveRequest responds with the cached parts themselves, so a slow client holds no copy of them.
+// serveRequest responds with the cached parts themselves, so a slow client keeps no copy of them.
 func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 	first, last, found := h.parseRange(strings.TrimPrefix(request.Path, PathPrefix))
 	if !found {

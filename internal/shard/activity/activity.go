@@ -52,7 +52,7 @@ func (r *Recorder) Record(now time.Time, latency time.Duration) {
 	interval.Counts[min(bucket, bucketCount-1)]++
 }
 
-// Serve answers Fetch on mux.
+// Serve handles Fetch on mux.
 func (r *Recorder) Serve(mux *rpc.Mux) {
 	Fetch.Handle(mux, func(_ *rpc.Empty, reply func(*Report, error)) { reply(r.buildReport(), nil) })
 }

@@ -5,7 +5,7 @@ package activity
 
 const bucketCount = 70
 
-// Report holds intervals in no particular order.
+// Report contains intervals in no particular order.
 type Report struct {
 	Intervals []Interval
 	// FirstComplete is the number of the first interval that began after the start of the replica.

@@ -34,12 +34,12 @@ type loadedRecord struct {
 type loader struct {
 	*store
 	reader writebuffer.Reader
-	// Each mutex guards a partition, and the last one the holds.
+	// Each mutex guards a partition, and the last one the reservations.
 	mutexes [partitionCount + 1]sync.Mutex
 }
 
 func (s *store) load(reader writebuffer.Reader, prefix byte, shardTime time.Time) error {
-	*s = store{prefix: prefix, holds: make(map[uint64]record)}
+	*s = store{prefix: prefix, reservations: make(map[uint64]record)}
 	for i := range s.partitions {
 		s.partitions[i] = newPartition(rand.Uint64())
 	}
@@ -115,7 +115,7 @@ func (l *loader) insertRecords(index int, records []loadedRecord) {
 	defer l.mutexes[index].Unlock()
 	for _, loaded := range records {
 		if index == partitionCount {
-			l.holds[loaded.key] = loaded.record
+			l.reservations[loaded.key] = loaded.record
 		} else {
 			l.partitions[index].appendRecord(loaded.key, loaded.record)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // A storm leaves a counter for each name set, 20 million on a shard of two. They have few different intervals, and each expires a
-// whole number of seconds after the shard's time plus that interval. So a slot of 12 bytes holds one without loss.
+// whole number of seconds after the shard's time plus that interval. So a slot of 12 bytes contains one without loss.
 
 // slot is an element of a hash table with linear probing.
 type slot struct {
@@ -47,7 +47,7 @@ func (t intervalTable) unpack(s slot) record {
 	return record{time.Duration(s.second)*time.Second + time.Duration(value%uint64(time.Second)), value}
 }
 
-// partition holds the records whose keys have the same lowest byte, each in slots or in others. Neither its layout
+// partition contains the records whose keys have the same lowest byte, each in slots or in others. Neither its layout
 // nor the expired records that it still has influence a result.
 type partition struct {
 	// multiplier is odd and random, so that nobody can choose names whose slots are adjacent.

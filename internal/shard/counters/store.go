@@ -35,9 +35,9 @@ type store struct {
 	// now never decreases. It is the shard's time since the Unix epoch, plus offset, the sum of that time's steps back.
 	now, offset time.Duration
 
-	partitions [partitionCount]partition
-	holds      map[uint64]record // by event ID
-	sweepCount uint8             // selects the partition that the next change of the time sweeps
+	partitions   [partitionCount]partition
+	reservations map[uint64]record // by event ID
+	sweepCount   uint8             // selects the partition that the next change of the time sweeps
 
 	key   [keySize]byte
 	value [valueSize]byte
@@ -64,7 +64,7 @@ func (s *store) DeleteExpired(batch *writebuffer.Buffer) {
 
 // Len returns the number of records in memory.
 func (s *store) Len() int {
-	recordCount := len(s.holds)
+	recordCount := len(s.reservations)
 	for i := range s.partitions {
 		recordCount += s.partitions[i].usedCount + len(s.partitions[i].others)
 	}

@@ -1,5 +1,3 @@
-// Package counters is the part of a shard's replicated state that enforces rate limits (journal/rate-limits-in-shards.md).
-// It knows keys, limits and events, but no accounts or orders.
 package counters
 
 import (
@@ -17,27 +15,26 @@ const (
 	maxRemaining = 2 * 366 * 24 * time.Hour
 )
 
-// Table holds three kinds of records, each of which expires:
+// Table contains three kinds of records, each of which expires:
 //
 //   - A counter expires when the allowance of its subject is complete again. Each event postpones that by the interval,
 //     Period/Count, which is the record's value (generic cell rate algorithm). A subject without recent events has no record.
 //   - A receipt says that a counter includes an event, so that a repetition is granted without being counted. Its value is
 //     the job that may refund the event, or 0.
-//   - A hold reserves one event of the counter whose key is its value.
+//   - A reservation sets aside one event of the counter whose key is its value.
 //
-// An expired record has no effect on any result, so replicas may forget it at different times. A Table is not safe for
-// concurrent use. Each change goes to memory and to the batch of its command, and Load restores both together.
+// A Table is not safe for concurrent use.
 type Table struct {
 	store
-	reservationCounts map[uint64]int64 // of store.holds, by counter
+	reservationCounts map[uint64]int64 // of store.reservations, by counter
 }
 
 // Load reads the table from the keys that start with prefix. shardTime is the last argument of SetTime.
 func (t *Table) Load(reader writebuffer.Reader, prefix byte, shardTime time.Time) error {
 	err := t.load(reader, prefix, shardTime)
 	t.reservationCounts = make(map[uint64]int64)
-	for _, hold := range t.holds {
-		t.reservationCounts[hold.value]++
+	for _, reservation := range t.reservations {
+		t.reservationCounts[reservation.value]++
 	}
 	return err
 }
@@ -45,19 +42,19 @@ func (t *Table) Load(reader writebuffer.Reader, prefix byte, shardTime time.Time
 // SetTime sets the time of the following changes. After a step back, every record keeps its remaining lifetime.
 func (t *Table) SetTime(batch *writebuffer.Buffer, shardTime time.Time) {
 	t.setTime(batch, shardTime)
-	for eventID, hold := range t.holds {
-		if hold.expiry <= t.now {
-			t.forgetReservation(eventID, hold)
+	for eventID, reservation := range t.reservations {
+		if reservation.expiry <= t.now {
+			t.forgetReservation(eventID, reservation)
 		}
 	}
 }
 
-// Check returns the refusal that demands would get at shardTime, without receipts and holds, or nil.
-func (t *Table) Check(demands []shardapi.QuotaRequest, shardTime time.Time) *shardapi.Rejection {
-	return t.CheckEvent(&shardapi.Event{QuotaRequests: demands}, shardTime)
+// Check returns the rejection that quotaRequests would get at shardTime, without receipts and reservations, or nil.
+func (t *Table) Check(quotaRequests []shardapi.QuotaRequest, shardTime time.Time) *shardapi.Rejection {
+	return t.CheckEvent(&shardapi.Event{QuotaRequests: quotaRequests}, shardTime)
 }
 
-// CheckEvent returns the refusal that Apply would return at shardTime, so it grants an event that a counter includes already.
+// CheckEvent returns the rejection that Apply would return at shardTime, so it grants an event that a counter includes already.
 func (t *Table) CheckEvent(event *shardapi.Event, shardTime time.Time) *shardapi.Rejection {
 	return t.findRejection(event, t.convertTime(shardTime))
 }
@@ -67,36 +64,36 @@ func (t *Table) IsZero(key uint64, shardTime time.Time) bool {
 	return t.getRecord(key).expiry <= t.convertTime(shardTime)
 }
 
-// Apply applies all demands of event, or returns a refusal and changes nothing.
+// Apply applies all quota requests of event, or returns a rejection and changes nothing.
 func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardapi.Rejection {
-	if refusal := t.findRejection(event, t.now); refusal != nil {
-		return refusal
+	if rejection := t.findRejection(event, t.now); rejection != nil {
+		return rejection
 	}
 	for i := range event.QuotaRequests {
-		switch demand := &event.QuotaRequests[i]; demand.Action {
+		switch quotaRequest := &event.QuotaRequests[i]; quotaRequest.Action {
 		case shardapi.ActionCharge, shardapi.ActionCount:
-			t.countEvent(batch, event, demand)
+			t.countEvent(batch, event, quotaRequest)
 		case shardapi.ActionReserve:
-			t.addReservation(batch, event.ID, demand.Key)
+			t.addReservation(batch, event.ID, quotaRequest.Key)
 		case shardapi.ActionRefund:
-			t.refundEvent(batch, event, demand.Key)
+			t.refundEvent(batch, event, quotaRequest.Key)
 		case shardapi.ActionCheck:
 		}
 	}
 	return nil
 }
 
-// findRejection prefers a reached limit to an allowance that is only held, and returns the longest wait.
-func (t *Table) findRejection(event *shardapi.Event, now time.Duration) (refusal *shardapi.Rejection) {
+// findRejection prefers a reached limit to an allowance that is only reserved, and returns the longest wait.
+func (t *Table) findRejection(event *shardapi.Event, now time.Duration) (rejection *shardapi.Rejection) {
 	for i := range event.QuotaRequests {
-		demand := &event.QuotaRequests[i]
-		if demand.Action == shardapi.ActionCount || demand.Action == shardapi.ActionRefund {
+		quotaRequest := &event.QuotaRequests[i]
+		if quotaRequest.Action == shardapi.ActionCount || quotaRequest.Action == shardapi.ActionRefund {
 			continue
 		}
-		counter, interval := t.getRecord(demand.Key), getInterval(demand)
-		available := demand.Period - computeRemaining(counter, interval, now)
-		isHeld := demand.Action == shardapi.ActionReserve && t.reservationCounts[demand.Key] >= int64(available/interval)
-		if available >= interval && !isHeld || t.hasGranted(event.ID, demand.Key, now) {
+		counter, interval := t.getRecord(quotaRequest.Key), getInterval(quotaRequest)
+		available := quotaRequest.Period - computeRemaining(counter, interval, now)
+		isReserved := quotaRequest.Action == shardapi.ActionReserve && t.reservationCounts[quotaRequest.Key] >= int64(available/interval)
+		if available >= interval && !isReserved || t.hasGranted(event.ID, quotaRequest.Key, now) {
 			continue
 		}
 		var wait time.Duration
@@ -106,19 +103,19 @@ func (t *Table) findRejection(event *shardapi.Event, now time.Duration) (refusal
 				wait += time.Second // computeRemaining has subtracted it.
 			}
 		}
-		if refusal == nil || wait > refusal.Wait {
-			refusal = &shardapi.Rejection{Key: demand.Key, Wait: wait}
+		if rejection == nil || wait > rejection.Wait {
+			rejection = &shardapi.Rejection{Key: quotaRequest.Key, Wait: wait}
 		}
 	}
-	return refusal
+	return rejection
 }
 
 func (t *Table) hasGranted(eventID, key uint64, now time.Duration) bool {
-	return eventID != 0 && (t.holds[eventID].expiry > now || t.getRecord(makeReceiptKey(eventID, key)).expiry > now)
+	return eventID != 0 && (t.reservations[eventID].expiry > now || t.getRecord(makeReceiptKey(eventID, key)).expiry > now)
 }
 
-func getInterval(demand *shardapi.QuotaRequest) time.Duration {
-	return max(demand.Period/time.Duration(max(demand.Count, 1)), 1)
+func getInterval(quotaRequest *shardapi.QuotaRequest) time.Duration {
+	return max(quotaRequest.Period/time.Duration(max(quotaRequest.Count, 1)), 1)
 }
 
 // computeRemaining returns the number of events in counter, multiplied by interval. A changed limit thus keeps that number.
@@ -136,22 +133,22 @@ func computeRemaining(counter record, interval, now time.Duration) time.Duration
 func makeReceiptKey(eventID, key uint64) uint64 { return key + eventID }
 
 // countEvent raises no counter to more than two events beyond its limit.
-func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, demand *shardapi.QuotaRequest) {
+func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, quotaRequest *shardapi.QuotaRequest) {
 	t.ReleaseReservation(batch, event.ID)
-	receiptKey := makeReceiptKey(event.ID, demand.Key)
+	receiptKey := makeReceiptKey(event.ID, quotaRequest.Key)
 	if receipt := t.getRecord(receiptKey); event.ID != 0 && receipt.expiry > t.now {
 		if receipt.value != uint64(event.Job) {
 			t.putRecord(batch, receiptKey, record{expiry: receipt.expiry})
 		}
 		return
 	}
-	interval := getInterval(demand)
-	remaining := computeRemaining(t.getRecord(demand.Key), interval, t.now)
-	if remaining > demand.Period+interval {
+	interval := getInterval(quotaRequest)
+	remaining := computeRemaining(t.getRecord(quotaRequest.Key), interval, t.now)
+	if remaining > quotaRequest.Period+interval {
 		return
 	}
 	remaining += interval
-	t.putRecord(batch, demand.Key, record{t.now + remaining, uint64(interval)})
+	t.putRecord(batch, quotaRequest.Key, record{t.now + remaining, uint64(interval)})
 	if event.ID != 0 {
 		t.putRecord(batch, receiptKey, record{t.now + min(remaining, maxReceiptLifetime), uint64(event.Job)})
 	}
@@ -174,28 +171,28 @@ func (t *Table) Decrement(batch *writebuffer.Buffer, key uint64) {
 	t.putRecord(batch, key, counter)
 }
 
-// addReservation keeps the expiry of a hold that exists.
+// addReservation keeps the expiry of a reservation that exists.
 func (t *Table) addReservation(batch *writebuffer.Buffer, eventID, key uint64) {
 	if t.hasGranted(eventID, key, t.now) {
 		return
 	}
-	hold := record{t.now + shardapi.ReservationLifetime, key}
-	t.holds[eventID] = hold
+	reservation := record{t.now + shardapi.ReservationLifetime, key}
+	t.reservations[eventID] = reservation
 	t.reservationCounts[key]++
-	t.writeRecord(batch, kindReservation, eventID, hold, true)
+	t.writeRecord(batch, kindReservation, eventID, reservation, true)
 }
 
-// ReleaseReservation ends the hold of the event with eventID, if it has one.
+// ReleaseReservation ends the reservation of the event with eventID, if it has one.
 func (t *Table) ReleaseReservation(batch *writebuffer.Buffer, eventID uint64) {
-	if hold, found := t.holds[eventID]; found {
-		t.forgetReservation(eventID, hold)
-		batch.Delete(t.makeKey(kindReservation, eventID, hold))
+	if reservation, found := t.reservations[eventID]; found {
+		t.forgetReservation(eventID, reservation)
+		batch.Delete(t.makeKey(kindReservation, eventID, reservation))
 	}
 }
 
-func (t *Table) forgetReservation(eventID uint64, hold record) {
-	delete(t.holds, eventID)
-	if t.reservationCounts[hold.value]--; t.reservationCounts[hold.value] == 0 {
-		delete(t.reservationCounts, hold.value)
+func (t *Table) forgetReservation(eventID uint64, reservation record) {
+	delete(t.reservations, eventID)
+	if t.reservationCounts[reservation.value]--; t.reservationCounts[reservation.value] == 0 {
+		delete(t.reservationCounts, reservation.value)
 	}
 }

@@ -53,11 +53,11 @@ func (f *fixture) advanceTime(step time.Duration) {
 	f.write(func(batch *writebuffer.Buffer) { f.table.SetTime(batch, f.now) })
 }
 
-func (f *fixture) apply(id uint64, job shardapi.JobID, demands ...shardapi.QuotaRequest) (refusal *shardapi.Rejection) {
+func (f *fixture) apply(id uint64, job shardapi.JobID, quotaRequests ...shardapi.QuotaRequest) (rejection *shardapi.Rejection) {
 	f.write(func(batch *writebuffer.Buffer) {
-		refusal = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, QuotaRequests: demands})
+		rejection = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, QuotaRequests: quotaRequests})
 	})
-	return refusal
+	return rejection
 }
 
 // newQuotaRequest has a period of a day.
@@ -70,11 +70,11 @@ func (f *fixture) checkAllowed(count int64, expectedCount int) time.Duration {
 	f.Helper()
 	f.table = f.loadTable()
 	for allowedCount := 0; allowedCount <= expectedCount; allowedCount++ {
-		if refusal := f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, count)); refusal != nil {
+		if rejection := f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, count)); rejection != nil {
 			if allowedCount < expectedCount {
 				f.Fatalf("%d events were allowed, expected %d", allowedCount, expectedCount)
 			}
-			return refusal.Wait
+			return rejection.Wait
 		}
 	}
 	f.Fatalf("more than %d events were allowed", expectedCount)
@@ -96,10 +96,10 @@ func TestLimitAllowsABurstAndRefills(t *testing.T) {
 
 func TestLimitWithSeveralEventsPerSecondApplies(t *testing.T) {
 	f := newFixture(t)
-	demand := shardapi.QuotaRequest{Key: 2, Count: 40, Period: 10 * time.Second, Action: shardapi.ActionCharge}
+	quotaRequest := shardapi.QuotaRequest{Key: 2, Count: 40, Period: 10 * time.Second, Action: shardapi.ActionCharge}
 	for _, expectedCount := range []int{40, 4, 4} {
 		count := 0
-		for count < 100 && f.apply(0, 0, demand) == nil {
+		for count < 100 && f.apply(0, 0, quotaRequest) == nil {
 			count++
 		}
 		if f.advanceTime(time.Second); count != expectedCount {
@@ -146,8 +146,8 @@ func TestStepBackKeepsTheRemainingWait(t *testing.T) {
 func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
 	charge, refund := newQuotaRequest(shardapi.ActionCharge, 1), newQuotaRequest(shardapi.ActionRefund, 1)
 	type step struct {
-		job    shardapi.JobID
-		demand shardapi.QuotaRequest
+		job          shardapi.JobID
+		quotaRequest shardapi.QuotaRequest
 	}
 	for name, test := range map[string]struct {
 		steps         []step
@@ -162,8 +162,8 @@ func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			for _, next := range test.steps {
-				if refusal := f.apply(7, next.job, next.demand); refusal != nil {
-					t.Fatalf("%+v has the refusal %+v", next, refusal)
+				if rejection := f.apply(7, next.job, next.quotaRequest); rejection != nil {
+					t.Fatalf("%+v has the rejection %+v", next, rejection)
 				}
 				f.table = f.loadTable()
 			}
@@ -178,8 +178,8 @@ func TestRejectedEventChangesNoCounter(t *testing.T) {
 	f := newFixture(t)
 	full := shardapi.QuotaRequest{Key: 2, Count: 1, Period: time.Hour, Action: shardapi.ActionCharge}
 	f.apply(0, 0, full)
-	if refusal := f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, 3), full); refusal == nil || refusal.Key != full.Key {
-		t.Errorf("the refusal is %+v, expected one of the full counter", refusal)
+	if rejection := f.apply(0, 0, newQuotaRequest(shardapi.ActionCharge, 3), full); rejection == nil || rejection.Key != full.Key {
+		t.Errorf("the rejection is %+v, expected one of the full counter", rejection)
 	}
 	f.checkAllowed(3, 3)
 }
@@ -190,8 +190,8 @@ func TestEventsInProgressReserveTheAllowance(t *testing.T) {
 		t.Helper()
 		f.table = f.loadTable()
 		actual := "granted"
-		if refusal := f.apply(id, 1, newQuotaRequest(shardapi.ActionReserve, 2)); refusal != nil {
-			actual = map[bool]string{true: "held", false: "limited"}[refusal.Wait == 0]
+		if rejection := f.apply(id, 1, newQuotaRequest(shardapi.ActionReserve, 2)); rejection != nil {
+			actual = map[bool]string{true: "reserved", false: "limited"}[rejection.Wait == 0]
 		}
 		if actual != expected {
 			t.Fatalf("event %d is %s, expected %s", id, actual, expected)
@@ -200,14 +200,14 @@ func TestEventsInProgressReserveTheAllowance(t *testing.T) {
 	checkReservation(10, "granted")
 	checkReservation(20, "granted") // Its frontend dies.
 	checkReservation(10, "granted")
-	checkReservation(30, "held")
+	checkReservation(30, "reserved")
 	f.apply(10, 1, newQuotaRequest(shardapi.ActionRefund, 2))
 	checkReservation(30, "granted")
 	f.apply(30, 1, newQuotaRequest(shardapi.ActionCount, 2))
-	checkReservation(40, "held")
+	checkReservation(40, "reserved")
 	f.advanceTime(shardapi.ReservationLifetime)
-	if refusal := f.apply(40, 1, newQuotaRequest(shardapi.ActionReserve, 2)); refusal != nil {
-		t.Fatalf("the refusal after the hold's expiry is %+v", refusal)
+	if rejection := f.apply(40, 1, newQuotaRequest(shardapi.ActionReserve, 2)); rejection != nil {
+		t.Fatalf("the rejection after the reservation's expiry is %+v", rejection)
 	}
 	f.apply(40, 1, newQuotaRequest(shardapi.ActionCount, 2))
 	checkReservation(50, "limited")
@@ -226,8 +226,8 @@ func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
 	for range 100 {
 		f.write(func(batch *writebuffer.Buffer) {
 			for range 2000 {
-				demand := shardapi.QuotaRequest{Key: random.Uint64(), Count: 1, Period: time.Second, Action: shardapi.ActionCharge}
-				f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{demand}})
+				quotaRequest := shardapi.QuotaRequest{Key: random.Uint64(), Count: 1, Period: time.Second, Action: shardapi.ActionCharge}
+				f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{quotaRequest}})
 			}
 		})
 		if f.advanceTime(time.Second); f.table.Len() > partitionCount*minSweepSize {
@@ -246,10 +246,10 @@ func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
 func TestRestartsChangeNoResult(t *testing.T) {
 	steady, restarted, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(2, 2))
 	for index := range 20_000 {
-		demand := shardapi.QuotaRequest{Key: random.Uint64N(5) << 32, Count: 1 + random.Int64N(3), Period: 100 * time.Second, Action: shardapi.Action(random.IntN(5))}
+		quotaRequest := shardapi.QuotaRequest{Key: random.Uint64N(5) << 32, Count: 1 + random.Int64N(3), Period: 100 * time.Second, Action: shardapi.Action(random.IntN(5))}
 		id, job := 1+random.Uint64N(20), shardapi.JobID(1+random.IntN(2))
-		if a, b := steady.apply(id, job, demand), restarted.apply(id, job, demand); (a == nil) != (b == nil) || a != nil && *a != *b {
-			t.Fatalf("step %d has the refusals %+v and %+v", index, a, b)
+		if a, b := steady.apply(id, job, quotaRequest), restarted.apply(id, job, quotaRequest); (a == nil) != (b == nil) || a != nil && *a != *b {
+			t.Fatalf("step %d has the rejections %+v and %+v", index, a, b)
 		}
 		switch random.IntN(20) {
 		case 0, 1, 2:
@@ -263,19 +263,19 @@ func TestRestartsChangeNoResult(t *testing.T) {
 		}
 	}
 	if !maps.Equal(steady.table.reservationCounts, restarted.table.reservationCounts) {
-		t.Errorf("the numbers of holds are %v and %v", steady.table.reservationCounts, restarted.table.reservationCounts)
+		t.Errorf("the numbers of reservations are %v and %v", steady.table.reservationCounts, restarted.table.reservationCounts)
 	}
 }
 
 func TestRefundsDeleteARecordThatWasOverwrittenAfterAFlush(t *testing.T) {
-	f, demand := newFixture(t), shardapi.QuotaRequest{Key: 1, Count: 100, Period: 10 * time.Second, Action: shardapi.ActionCharge}
+	f, quotaRequest := newFixture(t), shardapi.QuotaRequest{Key: 1, Count: 100, Period: 10 * time.Second, Action: shardapi.ActionCharge}
 	for range 12 {
-		f.apply(0, 0, demand)
+		f.apply(0, 0, quotaRequest)
 	}
 	testutil.RequireNoError(t, f.buffer.Flush())
-	f.apply(0, 0, demand) // It expires in the same second.
+	f.apply(0, 0, quotaRequest) // It expires in the same second.
 	for range 13 {
-		f.write(func(batch *writebuffer.Buffer) { f.table.Decrement(batch, demand.Key) })
+		f.write(func(batch *writebuffer.Buffer) { f.table.Decrement(batch, quotaRequest.Key) })
 	}
 	if testutil.RequireNoError(t, f.buffer.Flush()); f.countStoredRecords() != 0 {
 		t.Errorf("%d records are stored, expected none", f.countStoredRecords())
@@ -289,8 +289,8 @@ func TestLargeTableIsLoadedWhole(t *testing.T) {
 		f.write(func(batch *writebuffer.Buffer) {
 			for range serialRecordCount / 100 {
 				keys = append(keys, random.Uint64())
-				demand := shardapi.QuotaRequest{Key: keys[len(keys)-1], Count: 7, Period: time.Duration(1+random.IntN(2)) * time.Hour, Action: shardapi.ActionCharge}
-				f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{demand}})
+				quotaRequest := shardapi.QuotaRequest{Key: keys[len(keys)-1], Count: 7, Period: time.Duration(1+random.IntN(2)) * time.Hour, Action: shardapi.ActionCharge}
+				f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{quotaRequest}})
 			}
 		})
 		f.advanceTime(3 * time.Second)
@@ -349,8 +349,8 @@ func BenchmarkTable(b *testing.B) {
 	f := newFixture(b)
 	addBatch := func(batch *writebuffer.Buffer) {
 		for range batchSize {
-			demand := shardapi.QuotaRequest{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}
-			f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{demand}})
+			quotaRequest := shardapi.QuotaRequest{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}
+			f.table.Apply(batch, &shardapi.Event{QuotaRequests: []shardapi.QuotaRequest{quotaRequest}})
 		}
 	}
 	startTime := time.Now()

@@ -23,7 +23,7 @@ const generationSize = 4096
 // Hash is a truncated SHA-256 hash.
 type Hash [12]byte
 
-// Tables holds the first bytes of the keys of an index.
+// Tables is the first bytes of the keys of an index.
 type Tables struct {
 	// Records: generation (4 bytes), hash -> record.
 	Records byte

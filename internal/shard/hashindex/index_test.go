@@ -26,7 +26,7 @@ func hashNumber(number int) (hash Hash) {
 	return hash
 }
 
-// model holds the generations of an index. The last is open.
+// model contains the generations of an index. The last is open.
 type model []modelGeneration
 
 type modelGeneration struct {

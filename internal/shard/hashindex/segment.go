@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A slot holds a fingerprint, which is never 0, and a generation's offset in its segment.
+	// A slot contains a fingerprint, which is never 0, and a generation's offset in its segment.
 	offsetBits, fingerprintBits = 10, 22
 	// The remaining bits of a tag select the first slot to probe.
 	positionBits = 8*tagBytes - fingerprintBits

@@ -17,7 +17,7 @@ const (
 	filterWordCount = 1 << 15
 	filterBitCount  = 64 * filterWordCount
 	bitsPerHash     = 6
-	// A generation is full with this many set bits. It then holds about 135,000 records, and its
+	// A generation is full with this many set bits. It then contains about 135,000 records, and its
 	// filter lets 0.4% of other hashes pass.
 	fullFilterBitCount = filterBitCount * 5 / 16
 )

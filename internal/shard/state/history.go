@@ -32,7 +32,7 @@ func putRestoredAccounts(batch *writebuffer.Buffer, _ time.Time, page *sequencer
 	return nil
 }
 
-// deleteCopyTables deletes what format version 2 kept about records that the sequencer lacked.
+// deleteCopyTables deletes what format version 2 kept about records that the sequencer was missing.
 func deleteCopyTables(batch *writebuffer.Buffer) {
 	deleteTable(batch, tablePendingCopies)
 	deleteTable(batch, tableDeactivation)

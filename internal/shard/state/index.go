@@ -17,11 +17,11 @@ import (
 
 // Replicas stop for an upgrade at different positions of the log, so a command of format versions 1 and 2 must write the same keys
 // as it did. The first time command of this version therefore sets Metadata.Layout. Before it, commands write to the bloomIndex,
-// and mark a replacement in the replaced order. After it, they write to the indexes, and a lookup that those cannot answer
+// and mark a replacement in the replaced order. After it, they write to the indexes, and a lookup that those cannot resolve
 // continues with the earlier data, until that has expired. Nothing is converted, so the upgrade is one command at any size.
 
 // controlRetention outlasts every use of a record of kindControl.
-const controlRetention = shardapi.ValidationLifetime + MaxTimeHold + MaxTimestampLead
+const controlRetention = shardapi.ValidationLifetime + MaxTimeFreeze + MaxTimestampLead
 
 // indexes is replaced by each load.
 type indexes struct {

@@ -22,19 +22,19 @@ func (s *State) applyEvents(batch *writebuffer.Buffer, _ time.Time, request *sha
 
 // applyCharges reports whether the counters have accepted the charges of the current command.
 func (s *State) applyCharges(batch *writebuffer.Buffer, charges []shardapi.QuotaRequest) bool {
-	refusal := s.counters.Apply(batch, &shardapi.Event{QuotaRequests: charges})
-	if refusal != nil {
+	rejection := s.counters.Apply(batch, &shardapi.Event{QuotaRequests: charges})
+	if rejection != nil {
 		s.result = ErrChargeRejected
 	}
-	return refusal == nil
+	return rejection == nil
 }
 
-// CheckEvent returns the refusal that event would get at now, or nil.
+// CheckEvent returns the rejection that event would get at now, or nil.
 func (s *State) CheckEvent(event *shardapi.Event, now time.Time) *shardapi.Rejection {
 	return s.counters.CheckEvent(event, now)
 }
 
-// CheckQuotaRequests is CheckEvent for the demands of a command, which have no receipts and holds.
-func (s *State) CheckQuotaRequests(demands []shardapi.QuotaRequest, now time.Time) *shardapi.Rejection {
-	return s.counters.Check(demands, now)
+// CheckQuotaRequests is CheckEvent for the quota requests of a command, which have no receipts and reservations.
+func (s *State) CheckQuotaRequests(quotaRequests []shardapi.QuotaRequest, now time.Time) *shardapi.Rejection {
+	return s.counters.Check(quotaRequests, now)
 }

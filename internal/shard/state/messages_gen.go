@@ -4,7 +4,6 @@ package state
 
 import (
 	"github.com/tinylib/msgp/msgp"
-
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )

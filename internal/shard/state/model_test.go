@@ -92,7 +92,7 @@ type modelOrder struct {
 	replacement shardapi.OrderID
 }
 
-// model holds every order for ever, and answers each question by a search of all of them.
+// model stores every order for ever, and computes each result by a search of all of them.
 type model struct {
 	*testing.T
 	random   *rand.Rand
@@ -133,8 +133,8 @@ func (m *model) createOrder() {
 	}
 	m.commit(CommandCreateOrder, request)
 	if replaced != nil {
-		isHolder := func(o *modelOrder) bool { return o.Order.ID == replaced.replacement }
-		if index := slices.IndexFunc(m.orders, isHolder); replaced.replacement != (shardapi.OrderID{}) && (index < 0 || m.orders[index].Status(m.now) != acme.StatusInvalid) {
+		isOwner := func(o *modelOrder) bool { return o.Order.ID == replaced.replacement }
+		if index := slices.IndexFunc(m.orders, isOwner); replaced.replacement != (shardapi.OrderID{}) && (index < 0 || m.orders[index].Status(m.now) != acme.StatusInvalid) {
 			m.checkOrder(order.ID, nil)
 			return
 		}

@@ -27,7 +27,7 @@ type storedOrder struct {
 	requeueCount uint8 // is not stored
 }
 
-// orderCache holds recently used orders, so that an order in progress costs no database read.
+// orderCache contains recently used orders, so that an order in progress costs no database read.
 // Whoever changes a storedOrder writes the same change to the database, and loads no other
 // order in between. The contents never influence the result of a command.
 type orderCache struct {

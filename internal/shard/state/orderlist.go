@@ -18,7 +18,7 @@ const (
 	// Compaction then no longer rewrites the earlier ones, and a listing needs one more seek.
 	partitionSize = 1 << 18
 	// An order is listed until maxListedAge. Neither it nor its span is deleted before then, so its outcome needs no check.
-	maxListedAge = shardapi.OrderRetention - MaxTimeHold - MaxTimestampLead
+	maxListedAge = shardapi.OrderRetention - MaxTimeFreeze - MaxTimestampLead
 )
 
 // orderOutcome is the value of a key in tableAccountOrders, from which a listing knows most statuses without reading the
@@ -43,7 +43,7 @@ func comparePartitions(x, y partition) int {
 	return cmp.Or(cmp.Compare(x.day, y.day), cmp.Compare(x.number, y.number))
 }
 
-// partitionList holds the partitions that have keys, in ascending order. The slice is replaced, never modified.
+// partitionList contains the partitions that have keys, in ascending order. The slice is replaced, never modified.
 type partitionList struct{ sorted atomic.Pointer[[]partition] }
 
 func (l *partitionList) load(reader writebuffer.Reader) (err error) {

@@ -29,7 +29,7 @@ func (r *RenewalIndex) recordPrecedent(batch *writebuffer.Buffer, now time.Time,
 		r.counters.Decrement(batch, key)
 	}
 	switch {
-	case mayBeMissingPrecedent(issuance) && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
+	case mayHaveNoPrecedent(issuance) && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
 		return r.indexes.putRecord(batch, now, r.indexes.current.Load().nameSets, hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
@@ -38,8 +38,8 @@ func (r *RenewalIndex) recordPrecedent(batch *writebuffer.Buffer, now time.Time,
 	return r.indexes.putRecord(batch, now, r.indexes.current.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
 }
 
-// mayBeMissingPrecedent reports whether the certificate has passed a limit, so that its names are a precedent only if they were one before.
-func mayBeMissingPrecedent(issuance *shardapi.Issuance) bool {
+// mayHaveNoPrecedent reports whether the certificate has passed a limit, so that its names are a precedent only if they were one before.
+func mayHaveNoPrecedent(issuance *shardapi.Issuance) bool {
 	return issuance.HasPassedLimit || issuance.HasUnchargedNames
 }
 
@@ -78,7 +78,7 @@ func (r *RenewalIndex) ReadHistory(reader writebuffer.Reader, request *shardapi.
 			return nil //nolint:nilerr // The frontend repeats the checks, and reports the problem.
 		}
 		request.Replaced = &issuance.Order
-		if hasSameNames && !mayBeMissingPrecedent(issuance) { // CanClaimAtCreation has shown that it is recent.
+		if hasSameNames && !mayHaveNoPrecedent(issuance) { // CanClaimAtCreation has shown that it is recent.
 			request.Limits.Precedent = shardapi.PrecedentSameAccount
 			return nil
 		}

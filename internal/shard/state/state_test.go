@@ -31,7 +31,7 @@ func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 	}
 }
 
-// Each partition holds every third ID, so a page takes its IDs from all of them.
+// Each partition contains every third ID, so a page takes its IDs from all of them.
 func TestOrderListMergesPartitions(t *testing.T) {
 	batch, startTime := buffertest.Open(t, vfs.NewMem()), time.Unix(1_800_000_000, 0)
 	s := loadTestState(t, batch)

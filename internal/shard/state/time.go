@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// MaxTimeHold is how far the clock may be behind the shard's time, which then stands still. Beyond it the shard's time
+	// MaxTimeFreeze is how far the clock may be behind the shard's time, which then stands still. Beyond it the shard's time
 	// was wrong, and a new era begins.
-	MaxTimeHold = 5 * time.Minute
+	MaxTimeFreeze = 5 * time.Minute
 	// A frontend's timestamp may be MaxTimestampLead ahead of the leader's clock, and MaxTimestampAge behind it. The
 	// latter exceeds the duration of a check and of the attempts to store its result.
 	MaxTimestampLead = time.Minute
@@ -47,7 +47,7 @@ func (s *State) setTime(batch *writebuffer.Buffer, now time.Time, era uint32) er
 
 // getOpenTime returns the earliest Unix time that a new record can carry in the current era.
 func (m *metadataRecord) getOpenTime() uint64 {
-	return uint64(max(m.getTime().Add(-MaxTimeHold-MaxTimestampAge).Unix(), 0))
+	return uint64(max(m.getTime().Add(-MaxTimeFreeze-MaxTimestampAge).Unix(), 0))
 }
 
 // getCloseTime returns a Unix time that no record of a command at now, nor the order that it names, is later than.

@@ -119,7 +119,7 @@ func listTimeMutations() []mutation {
 		{"frontend's timestamps trusted", shardTime, "age > state.MaxTimestampAge || age < -state.MaxTimestampLead", "false", ".", "TestSeeds", "I5 violated"},
 		{"shard's time follows the clock back", shardTime, "case now.After(l.stampTime):", "default:", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
 		{"orders outlive their era", "shard/state/time.go", "order.Era < m.Era", "false", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
-		{"no new era", shardTime, "l.stampTime.Sub(now) > state.MaxTimeHold", "false", shardTests, "TestIssuanceResumes", "expected pending"},
+		{"no new era", shardTime, "l.stampTime.Sub(now) > state.MaxTimeFreeze", "false", shardTests, "TestIssuanceResumes", "expected pending"},
 		{"stored server error as the answer", "api/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
 		{"null entries forgotten early", "sequencer/state/landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
 		{"batch records deleted early", "sequencer/state/landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", ".", "TestAgingSeeds", "retention violated"},

@@ -41,7 +41,7 @@ func TestMirrorCopiesTheEndOfAnAbandonedLogFromAPeer(t *testing.T) {
 
 			testutil.RequireNoError(t, c.runPasses(10))
 			if reason := c.mirror.GetStatus().Reason; !strings.Contains(reason, "below its floor of 700") {
-				t.Fatalf("the reason is %q while the CA may continue the log, expected a floor of 700", reason)
+				t.Fatalf("the reason is %q while the CA may continue the log, expected a minimum size of 700", reason)
 			}
 			request := mirrorapi.AddCheckpointRequest{Checkpoint: &mtc.SignedCheckpoint{
 				Checkpoint: next, Signatures: []mtc.NoteSignature{testutil.Must(log.Signer.SignCheckpoint(next, 1))},

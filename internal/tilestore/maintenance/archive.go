@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
-// maxProbedCorruption is the number of damaged segments at which the search for more waits for their repair.
+// maxProbedCorruption is the number of corrupt segments at which the search for more waits for their repair.
 const maxProbedCorruption = 128
 
 // offloadInput changes whenever another segment may be due for the archive.

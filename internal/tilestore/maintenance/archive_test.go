@@ -99,7 +99,7 @@ func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
 		return nil
 	})
 	file := testutil.Must(fs.OpenReadWrite(storetest.Directory+"/segments/0000000000000.seg", vfs.WriteCategoryUnspecified))
-	testutil.Must(file.WriteAt([]byte("damage"), 0))
+	testutil.Must(file.WriteAt([]byte("corruption"), 0))
 	if err := errors.Join(file.Close(), log.Store.CheckSegment(0)); !errors.Is(err, tilestore.ErrCorrupt) {
 		t.Fatalf("error is %v, expected ErrCorrupt", err)
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	// maxStallPassCount outlasts the longest delay between two attempts of the CA's uploader.
 	maxStallPassCount = 3
-	// unresponsiveSourceTimeout is how long a source that may hold the last copy of some entries can be down before they are skipped.
+	// unresponsiveSourceTimeout is how long a source that may store the last copy of some entries can be down before they are skipped.
 	unresponsiveSourceTimeout = 10 * time.Minute
 	// shortestRetention is the least Policy.Retention of any node.
 	shortestRetention = 35 * 24 * time.Hour
@@ -42,8 +42,8 @@ func (m *logMaintainer) catchUp(ctx context.Context, now time.Time) error {
 	if sealedSize := m.getSealedSize(); 0 < pending.Size && pending.Size < sealedSize {
 		err = errors.Join(err, m.advancePending(ctx, sealedSize))
 	}
-	if floor := m.Mirror.GetAbandonedMinimumSize(); floor > 0 && pending.Size <= floor { // A larger one needs discard-pending.
-		err = errors.Join(err, m.completeAbandonedLog(ctx, floor))
+	if minimumSize := m.Mirror.GetAbandonedMinimumSize(); minimumSize > 0 && pending.Size <= minimumSize { // A larger one needs discard-pending.
+		err = errors.Join(err, m.completeAbandonedLog(ctx, minimumSize))
 	}
 	return err
 }

@@ -131,14 +131,14 @@ func TestMirrorSkipsNothingOnTheWordOfTooFew(t *testing.T) {
 	}
 }
 
-func TestMirrorThatRetainsEntriesWaitsForASilentSource(t *testing.T) {
-	silent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
-	defer silent.Close()
+func TestMirrorThatRetainsEntriesWaitsForAnUnresponsiveSource(t *testing.T) {
+	unresponsive := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer unresponsive.Close()
 	for retention, expectedIndex := range map[time.Duration]uint64{0: 0, 3650 * day: 0, 35 * day: caMinimumIndex} {
 		c := startPrunedCA(t, 0)
 		c.maintainer, c.now = newMaintainer(Policy{Retention: retention}), getTime(0)
 		c.addPeers(c.cluster.Log, caMinimumIndex, caMinimumIndex, caMinimumIndex)
-		c.log.PeerURLs = append(c.log.PeerURLs, silent.URL)
+		c.log.PeerURLs = append(c.log.PeerURLs, unresponsive.URL)
 		for _, c.now = range []time.Time{c.now, {}, getTime(1)} { // Neither a wrong clock nor a step ends the wait.
 			if err := c.runPasses(8); c.log.Store.MinimumIndex() != expectedIndex {
 				t.Errorf("retention %v: minimum index is %d, expected %d; error %v", retention, c.log.Store.MinimumIndex(), expectedIndex, err)
@@ -162,7 +162,7 @@ func TestCorruptionThatTheCAHasPrunedDoesNotStopAMirror(t *testing.T) {
 		c.mirror.Restart(c.mirror.Disk)
 		c.cluster.Run(time.Minute)
 		if status := c.mirror.GetStatus(); !strings.Contains(status.Reason, "1 damaged segments") {
-			t.Fatalf("status is %+v, expected a damaged segment before any read", status)
+			t.Fatalf("status is %+v, expected a corrupt segment before any read", status)
 		}
 		if _, err := c.mirror.Server.GetStore(c.log.Origin).ReadEntries(0, prunedLogSize); !errors.Is(err, tilestore.ErrCorrupt) {
 			t.Fatalf("error is %v, expected ErrCorrupt", err)

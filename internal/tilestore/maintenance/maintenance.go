@@ -1,5 +1,5 @@
 // Package maintenance runs the background work of a node's tile stores. It verifies sealed
-// segments, repairs damaged ones from other copies of the log, prunes expired ones, moves old ones
+// segments, repairs corrupt ones from other copies of the log, prunes expired ones, moves old ones
 // to the archive, and lets a mirror join or catch up with a pruned log.
 package maintenance
 
@@ -75,11 +75,11 @@ type Mirror interface {
 	// pending one, if that is among those entries.
 	AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefixSize uint64) error
 	// TolerateCorruption says that the CA has pruned the first segmentCount segments, and that no other copy
-	// supplies the damaged ones among them.
+	// supplies the corrupt ones among them.
 	TolerateCorruption(segmentCount uint64)
 	// RepairFromUpload makes the CA upload the full tiles of entries [start, end) again, for repair to read in order.
 	RepairFromUpload(ctx context.Context, start, end uint64, repair func(tilestore.BundleSource) error) error
-	// GetAbandonedMinimumSize returns the floor of a closed log if the mirror is below it and the CA lacks its entries, and otherwise 0.
+	// GetAbandonedMinimumSize returns the minimum size of a closed log if the mirror is below it and the CA is missing its entries, and otherwise 0.
 	GetAbandonedMinimumSize() uint64
 	// CosignCheckpoint cosigns a checkpoint of the CA whose entries are stored, as the end of an upload does.
 	CosignCheckpoint(checkpoint *mtc.SignedCheckpoint) error
@@ -99,7 +99,7 @@ type Maintainer struct {
 	failures                      *prometheus.CounterVec
 }
 
-// logMaintainer holds what is remembered about one store between passes.
+// logMaintainer contains what is remembered about one store between passes.
 type logMaintainer struct {
 	Log
 	policy     Policy
@@ -147,7 +147,7 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 			Name: "mtca_storage_minimum_index", Help: "Index of the first entry that is not pruned.",
 		}, labels),
 		corruptSegments: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: "mtca_storage_corrupt_segments", Help: "Damaged segments that wait for repair.",
+			Name: "mtca_storage_corrupt_segments", Help: "Corrupt segments that wait for repair.",
 		}, labels),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "mtca_storage_maintenance_failures_total", Help: "Passes in which repairing, pruning or archiving failed.",
@@ -210,7 +210,7 @@ func (m *Maintainer) runPasses(ctx context.Context, clock eventloop.Clock, listL
 	}
 }
 
-// maintainLog does the work that is due at now. A step that fails does not hold up the others.
+// maintainLog does the work that is due at now. A step that fails does not delay the others.
 func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) error {
 	state := m.logs[log.Origin]
 	if state == nil || state.Store != log.Store {
@@ -244,7 +244,7 @@ func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) 
 	return errors.Join(m.recordAges(ctx), m.pruneSegments(ctx, now), m.probeNewestArchived(ctx), m.offloadSegments(ctx), m.probeArchive(ctx, now))
 }
 
-// scrubSegment checks that all local segments exist and that the next one is intact, so that damage is found before a client reads it.
+// scrubSegment checks that all local segments exist and that the next one is intact, so that corruption is found before a client reads it.
 func (m *logMaintainer) scrubSegment(now time.Time) error {
 	start, end := m.Store.FirstLocalIndex(), m.getSealedSize()
 	if !m.claimScrub(now) || start >= end {

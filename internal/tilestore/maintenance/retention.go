@@ -84,7 +84,7 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 
 // findMinimumIndex returns an index that the retention policy permits, also with an error.
 //
-// A damaged segment is pruned together with the next intact one, whose entries were issued later.
+// A corrupt segment is pruned together with the next intact one, whose entries were issued later.
 // Otherwise it would stop pruning for good once the other copies of the log have pruned it.
 func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, size uint64) (uint64, error) {
 	index, segmentSize, sealedSize := m.Store.MinimumIndex(), m.Store.SegmentSize(), m.getSealedSize()

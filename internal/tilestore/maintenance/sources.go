@@ -108,7 +108,7 @@ func (s source) fetchSegmentRoots(ctx context.Context, end, segmentSize uint64) 
 	return s.HashSubtrees(ctx, segments...)
 }
 
-// repairSegments starts with the newest segment, which is the likeliest to hold unexpired entries.
+// repairSegments starts with the newest segment, which is the likeliest to contain unexpired entries.
 func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 	m.lostPassCount++
 	skippedCount := m.lostCount

@@ -48,12 +48,12 @@ func createCorruptLog(t *testing.T, origin string, signer *mtc.Signer, sourceURL
 }
 
 func TestUnresponsiveSourcesOfOneCADelayNoRepairOfAnother(t *testing.T) {
-	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
-	defer silent.Close()
+	unresponsive := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	defer unresponsive.Close()
 	signer, intact := newSigner(t), storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize))
 	otherSigner := testutil.Must(mtc.NewSigner(testutil.Must(mtc.ParseTrustAnchorID("32473.2")), testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded))))
 	logs := []Log{
-		createCorruptLog(t, "silent", otherSigner, slices.Repeat([]string{silent.URL}, 7)...),
+		createCorruptLog(t, "unresponsive", otherSigner, slices.Repeat([]string{unresponsive.URL}, 7)...),
 		createCorruptLog(t, testOrigin, signer, startSource(t, intact, signer)),
 	}
 	ctx, cancel := context.WithCancel(t.Context())

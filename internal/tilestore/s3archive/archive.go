@@ -122,7 +122,7 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	key := a.prefix + name
 	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, ObserveUpload(data, timer), data.Size(),
 		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
-	a.bucket.evictObject(key) // a repaired segment replaces a damaged object
+	a.bucket.evictObject(key) // a repaired segment replaces a corrupt object
 	if err != nil {
 		return a.bucket.describeError("write", key, err)
 	}
@@ -211,7 +211,7 @@ func checkContentRange(contentRange string, requested objectRange) error {
 	case fieldCount == 3 && objectSize < end:
 		return io.EOF
 	case fieldCount < 2 || first != requested.offset || last != end-1:
-		return fmt.Errorf("the server must support range requests, but answered the one for bytes %d-%d with Content-Range %q",
+		return fmt.Errorf("the server must support range requests, but responded to the one for bytes %d-%d with Content-Range %q",
 			requested.offset, end-1, contentRange)
 	}
 	return nil

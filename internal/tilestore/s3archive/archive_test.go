@@ -32,7 +32,7 @@ func newArchive(t *testing.T, config s3archive.Config, prefix string) *s3archive
 	return bucket.NewArchive(prefix)
 }
 
-// startRangeServer answers every read with the same body and Content-Range, and accepts every write.
+// startRangeServer responds to every read with the same body and Content-Range, and accepts every write.
 func startRangeServer(t *testing.T, contentRange string) *s3archive.Archive {
 	return startServer(t, func(w http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
@@ -147,7 +147,7 @@ func testStore(t *testing.T, server *s3test.Server) {
 	_, err := server.Client.PutObject(t.Context(), server.Config.Bucket, keys[3], bytes.NewReader(make([]byte, 1<<16)), 1<<16, minio.PutObjectOptions{})
 	testutil.RequireNoError(t, err)
 	if _, err := store.ReadEntries(0, store.Size()); !errors.Is(err, tilestore.ErrCorrupt) {
-		t.Fatalf("error is %v after an object was damaged, expected ErrCorrupt", err)
+		t.Fatalf("error is %v after an object was corrupted, expected ErrCorrupt", err)
 	}
 	testutil.RequireNoError(t, store.Repairer.RepairSegment(3, storetest.Create(t, tilestore.Options{}, entries).ReadBundle))
 	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
@@ -157,8 +157,8 @@ func testStore(t *testing.T, server *s3test.Server) {
 	if remaining := server.ListKeys(t, "node/"); !slices.Equal(remaining, append(keys[2:], "node/1/pruned", "node/10/0")) {
 		t.Errorf("objects after pruning are %v", remaining)
 	}
-	if damaged, err := store.Check(t.Context(), func(uint64) {}); damaged != nil || err != nil {
-		t.Errorf("damaged segments are %v, error %v", damaged, err)
+	if corrupt, err := store.Check(t.Context(), func(uint64) {}); corrupt != nil || err != nil {
+		t.Errorf("corrupt segments are %v, error %v", corrupt, err)
 	}
 }
 

@@ -74,7 +74,7 @@ func AddRunningTime(t testing.TB, store *tilestore.Store, duration time.Duration
 	}
 }
 
-// RequireEntries fails the test unless store holds exactly the unpruned part of entries.
+// RequireEntries fails the test unless store contains exactly the unpruned part of entries.
 func RequireEntries(t testing.TB, store *tilestore.Store, entries [][]byte) {
 	t.Helper()
 	stored, err := store.ReadEntries(store.MinimumIndex(), store.Size())

@@ -7,4 +7,4 @@ step of 30 s it skipped them.
 
 **Fix.** They are measured by the monotonic clock. It costs nothing.
 
-**Test.** `TestMirrorThatRetainsEntriesWaitsForASilentSource`. It had ended the wait by a step, and now requires that a step does not.
+**Test.** `TestMirrorThatRetainsEntriesWaitsForAnUnresponsiveSource`. It had ended the wait by a step, and now requires that a step does not.

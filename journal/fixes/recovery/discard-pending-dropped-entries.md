@@ -8,4 +8,4 @@
 
 **Cost.** The entries of the discarded branch are deleted. The signed checkpoint remains as evidence.
 
-**Tests.** `TestDiscardPendingKeepsTheCosignedEntries`, `TestDiscardPendingDeletesADamagedSegmentOfBothBranches`.
+**Tests.** `TestDiscardPendingKeepsTheCosignedEntries`, `TestDiscardPendingDeletesACorruptSegmentOfBothBranches`.

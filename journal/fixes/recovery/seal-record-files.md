@@ -4,4 +4,4 @@
 - **Symptom.** A reader whose writes failed gained one temporary file in each round. `check-storage` missed a flipped bit in a record.
 - **Cause.** Earlier users of `replaceFile` reused one path, and the check did not know the new directory.
 - **Fix.** A failed write removes its file, and the check reads the records of readers and mirrors.
-- **Tests.** `TestFailedSealRecordLeavesNoFile`, `TestCheckFindsADamagedSealRecord`.
+- **Tests.** `TestFailedSealRecordLeavesNoFile`, `TestCheckFindsACorruptSealRecord`.

@@ -8,4 +8,4 @@
 
 **Cost.** 64 idle goroutines. Beyond 4,096 waiting reads of the archive, the answer is 503.
 
-**Test.** `TestReadsOfASilentArchiveDelayNoLocalRead`.
+**Test.** `TestReadsOfAnUnresponsiveArchiveDelayNoLocalRead`.

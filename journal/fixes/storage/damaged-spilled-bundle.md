@@ -11,4 +11,4 @@ tools (model-labelled) showed that a restart then dropped every entry behind the
 
 **A wrong guess.** `ReadBundle` was suspected to deadlock on `syncMutex` within `Truncate`. By the code, neither `Truncate` nor any other caller holds that mutex while it reads.
 
-**Tests.** `TestRepairReplacesADamagedBundleOfTheTailFile`, `TestCorruptBundleOfTheTailFileIsRepaired`, `TestCorruptSpilledBundleIsRepairedBeforeItsSegmentIsComplete`.
+**Tests.** `TestRepairReplacesACorruptBundleOfTheTailFile`, `TestCorruptBundleOfTheTailFileIsRepaired`, `TestCorruptSpilledBundleIsRepairedBeforeItsSegmentIsComplete`.

@@ -24,4 +24,4 @@ once (verification, digest, transfer), and the repair of such a segment briefly 
 
 **Tests.** `TestBundlesBeyondTheLimitLeaveMemory`, `TestSpilledBundlesStayReadableWhileTheTailFileIsReplaced`,
 `TestCorruptSpilledBundleIsRepairedWithItsSegment`, `TestRepairAndArchivingKeepNoWholeSegmentInMemory`,
-`TestSegmentThatIsCorruptDuringItsUploadIsNotArchived`.
+`TestSegmentThatIsCorruptedDuringItsUploadIsNotArchived`.

@@ -13,4 +13,4 @@ one that is still damaged, so an operator can still replace a file by hand. Arch
 **Cost.** A new file, which the first version ignores. A restart no longer lets a mirror sign without a segment that no source has.
 The marker is not synchronized, so a power loss within seconds of the finding can lose it.
 
-**Tests.** `TestRestartedMirrorWithADamagedSegmentCosignsNothing`, `TestKnownCorruptionOutlastsARestartUntilItsRepair`.
+**Tests.** `TestRestartedMirrorWithACorruptSegmentCosignsNothing`, `TestKnownCorruptionOutlastsARestartUntilItsRepair`.

@@ -8,4 +8,4 @@
 
 **Cost.** Each discard leaves a tail file and the segments that differ. With 32 replaced stores, the node opens no new one until the operator removes some.
 
-**Tests.** `TestRepeatedCorruptionKeepsOneCopyOfEachSegment`, `TestDiscardRejectsAtItsLimitUntilAStoreIsDeleted`.
+**Tests.** `TestRepeatedCorruptionKeepsOneCopyOfEachSegment`, `TestDiscardFailsAtItsLimitUntilAStoreIsDeleted`.

@@ -17,4 +17,4 @@ record is now accepted. `init --update` gave the mirrors of an upgraded public C
 delete the clone.
 
 **Tests.** `TestOnlyTheShortestRetentionDiscardsSkippedEntries`, `TestArchivedSegmentsOfAPreservedStoreAreKept`,
-`TestMirrorThatRetainsEntriesWaitsForASilentSource`, `TestCopyAcceptsRecordsOfPrunedEntries`, `TestUpdateGivesPruningItsLimit`.
+`TestMirrorThatRetainsEntriesWaitsForAnUnresponsiveSource`, `TestCopyAcceptsRecordsOfPrunedEntries`, `TestUpdateGivesPruningItsLimit`.
