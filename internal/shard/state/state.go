@@ -1,5 +1,5 @@
 // Package state is the replicated state of a shard: its keys, its commands, and what it keeps in memory. Only State.Apply,
-// State.FinishEntry and State.StartEpoch change it. docs/reference/formats.md lists the keys, and journal/shard-store.md has the alternatives.
+// State.FinishEntry and State.StartEpoch change it. keys.go lists the keys, and journal/shard-store.md has the alternatives.
 //
 // The methods of a State belong to one goroutine, the event loop, unless their comments say otherwise.
 package state
