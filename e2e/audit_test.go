@@ -20,7 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// auditor follows "Search and export the audit trail" in docs/operation/runbook.md on one frontend.
+// auditor follows "Search" and "Export" in docs/operation/audit.md on one frontend.
 type auditor struct {
 	t          *testing.T
 	configFile string

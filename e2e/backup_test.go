@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// TestRestoreFromBackupCannotFork follows docs/operation/runbook.md after the loss of every sequencer and shard disk.
+// TestRestoreFromBackupCannotFork follows docs/operation/recovery.md after the loss of every sequencer and shard disk.
 func TestRestoreFromBackupCannotFork(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")

@@ -36,7 +36,7 @@ func findResumeLink(text string) string {
 	return regexp.MustCompile(`https://\S+/resume/\S+`).FindString(text)
 }
 
-// The test follows "Paused names" in docs/operation/runbook.md.
+// The test follows "Paused names" in docs/operation/rules.md.
 func TestPausedNamesUnderLoad(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, testcluster.WithSettings(t, pauseAtOnceSettings))

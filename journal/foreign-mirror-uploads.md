@@ -33,3 +33,13 @@ ACME URL, and a command without a contact says so at its first 429.
 | After a restart, Sunlight answers 422 to `add-entries` until it has seen `add-checkpoint`, and drops uncommitted entries. | None: every attempt starts with `add-checkpoint`. |
 | Tessera accepts a log's first checkpoint with any old size. | None. |
 | Neither reveals its pending checkpoint. | [The pending size](foreign-mirror-pending-size.md) |
+
+## Runs with the real programs
+All ran on one machine.
+
+| Combination | Result |
+|---|---|
+| This CA with 3 Sunlight (commit 7622dc0, built with torchwood v0.11.0) and 2 Tessera mirrors (commit 02a1e340) | 14,502 verified certificates at 300/s, while mirrors and sequencer replicas were killed; then `monitor`, `snapshot` and `next-log` |
+| The highest rate of the log with 5 mirrors of one kind, which shared 3 cores and one busy disk with the CA; single runs of 8 s | Sunlight kept up with 10,000 entries/s and reached 14,800. Tessera kept up with 20,000 and reached 29,100, near the limit of those cores. |
+| An empty mirror of each kind, and a log of 2 million entries | Both caught up within 72 s at 100 orders/s, although they and the leader were killed meanwhile |
+| cactus (commit e07fde7) with 5 mirrors of the first version | `mtca verify` accepted its certificates under a 3-of-5 policy |

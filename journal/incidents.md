@@ -47,8 +47,15 @@ and have no methods. The rate of the search by account or method is not measured
 
 `mtca-sim generate-log --size 40000000`, `mtca dev --shards 1 --initial-log`, and a hexadecimal file with each serial number at probability 1/4. A generated log counts as expired, so that
 build differed in three lines: the initial log had `RetainedCount` equal to its size, and `listLogs` and `handleListCertificateNames` used the revocation start instead of `ExpiredSize`.
-One run, without ACME load or replacements, at a load average of about 30; [the manual](../docs/operation/incidents.md#limits-and-cost) has the figures. `create` is all CPU time of the command.
+One run, without ACME load or replacements, at a load average of about 30, with 10 million random certificates among 40 million. All 16 nodes and the command shared 4 cores, and the data was in tmpfs. `create` is all CPU time of the command.
 The second release's `mtca verify` rejected a real certificate of that incident with a snapshot and with a CRL that had it as a range, and accepted its neighbor with both.
+
+| Step | Time | Peak memory |
+|---|---|---|
+| `create --serials-file` | 22 s | Command: 0.6 GiB |
+| `revoke --all` | 39 s, and 6 s more until a reader served the CRLs | Command: 0.9 GiB; leader: 0.9 GiB; each reader: 1.0 GiB |
+
+The revocation list then had 5.0 MB, and the 16 CRLs 149 MB. At that size the leader pauses for 30 s after each set of CRLs, and a restarted reader copies them again.
 
 Not measured: the CPU time of a renewal during an incident, and a storm whose certificates all share one CRL partition.
 
