@@ -1,4 +1,4 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
+> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). The product has the diversion of orders and the [relay](unreachable-shard.md) in a later form, and serves renewal information from [summaries](renewal-summaries.md).
 
 # Failures that stay local
 

@@ -90,7 +90,7 @@ further test disables the fallback, which would otherwise hide a defect behind c
 
 ## AVX-512 IFMA
 
-This section was measured at 6414bd3 (recorded as ea7c5f9), whose socket loop is not in the product. The lanes were ported from there.
+This section was measured at 6414bd3 (recorded as ea7c5f9), whose socket loop the product has only in a [later form](frontend-roofline.md). The lanes were ported from there.
 
 **Problem.** Signatures remained a fifth of a frontend's CPU time with pooled orders, and 440 µs of 2,580 in the storm mix.
 The scalar code is near its own limit, so only wider arithmetic helps.
