@@ -55,6 +55,6 @@ overlay that adds two files to `cmd/mtca` redirects the runtime's pointer to `cl
 
 ## Tests
 
-The tests of `internal/clock`, `TestUnfitLeaderHandsOverAtOnceAndIsNotPreferred` and `TestWrongClockBeforeOrDuringACheckDecidesNothing`.
+The tests of `internal/clock`, `TestIneligibleLeaderTransfersAtOnceAndIsNotPreferred` and `TestWrongClockBeforeOrDuringACheckDecidesNothing`.
 On real processes: the scenario `wrong-clocks` and `TestNodeWithAWrongClockRejectsOnlyWhatDependsOnTheTime`. The figures above were
 measured on the unreleased branch from which this code was taken.

@@ -26,5 +26,5 @@ Each frontend, reader and shard replica probes every replica of the groups that 
 whose probes succeed while its uploads fail stays, because no follower knows whether its own uploads would succeed.
 
 ## Tests
-`TestLeaderHandsOverOnceToFitterFollower`, `TestLeaderStaysIfNoFollowerIsFitter`, `TestHandoversBackOffIfEveryLeaderIsSlow`,
+`TestLeaderTransfersOnceToAMoreEligibleFollower`, `TestLeaderStaysIfNoFollowerIsMoreEligible`, `TestTransfersBackOffIfEveryLeaderIsSlow`,
 `TestIssuanceContinuesWhileOnlyALeaderIsImpaired`.

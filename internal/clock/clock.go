@@ -2,7 +2,7 @@
 //
 // A Clock advances with the monotonic clock, from a reading of the system clock that a majority of peers confirmed.
 // A step of the system clock therefore changes no timestamp until the peers confirm it too. The time never comes from a
-// peer: peers can only make a node refuse to work. All I/O goes through Config, so the simulation runs this code.
+// peer: peers can only make a node stop working. All I/O goes through Config, so the simulation runs this code.
 package clock
 
 import (
@@ -20,7 +20,7 @@ const MaxOffset = 10 * time.Second
 
 // The causes of the errors of CheckClock.
 var (
-	// ErrUnconfirmed means that too few peers have answered since the node started or its system clock stepped.
+	// ErrUnconfirmed means that too few peers have responded since the node started or its system clock stepped.
 	ErrUnconfirmed = errors.New("waiting for peers to confirm the clock")
 	// ErrWrong means that a majority of the peers contradicts the system clock.
 	ErrWrong = errors.New("the system clock is wrong")
@@ -37,7 +37,7 @@ type Config struct {
 	ListPeers func() []Peer
 	// Interval is the time between two comparisons while the clock is right. Each of those reads one peer.
 	Interval time.Duration
-	// PeersAreOptional makes the node trust its system clock if no peer answers for optionalPeerTimeout. It is for nodes
+	// PeersAreOptional makes the node trust its system clock if no peer responds for optionalPeerTimeout. It is for nodes
 	// in other networks, which may never reach a peer.
 	PeersAreOptional bool
 	// OnChange is called on the loop with the result of CheckClock: after the start, and whenever its cause changes.
@@ -58,7 +58,7 @@ type Clock struct {
 	cancelTimer func()
 	roundCount  int
 	retryDelay  time.Duration
-	// lastResponseTime is the monotonic time of the last answer of a peer, or of the last change of cause.
+	// lastResponseTime is the monotonic time of the last response of a peer, or of the last change of cause.
 	lastResponseTime time.Duration
 	hasNotified      bool
 	notifiedCause    error
@@ -72,7 +72,7 @@ type state struct {
 	// anchor is the origin of Now. It is valid if isAnchored: peers have confirmed it, and not contradicted it since.
 	anchor     origin
 	isAnchored bool
-	// offset is the system clock minus the median of the peers' clocks, as of the last comparison with an answer.
+	// offset is the system clock minus the median of the peers' clocks, as of the last comparison with a response.
 	offset time.Duration
 	// isContradicted is set from a majority against the system clock until one for it.
 	isContradicted bool
@@ -113,7 +113,7 @@ func (c *Clock) CheckClock() error {
 	case current.isAnchored:
 		return fmt.Errorf("%w: the system clock stepped by %v", ErrUnconfirmed, step.Round(time.Second))
 	case current.offset.Abs() > MaxOffset:
-		return fmt.Errorf("%w: the system clock is %s those that answer, which are no majority", ErrUnconfirmed, describeOffset(current.offset))
+		return fmt.Errorf("%w: the system clock is %s those that respond, which are no majority", ErrUnconfirmed, describeOffset(current.offset))
 	}
 	return ErrUnconfirmed
 }
@@ -155,7 +155,7 @@ func (c *Clock) notifyChange() bool {
 		return err == nil
 	}
 	if errors.Is(err, ErrWrong) {
-		c.config.Logger.Error("refusing work that depends on the time", "error", err)
+		c.config.Logger.Error("rejecting work that depends on the time", "error", err)
 	} else if c.hasNotified && err == nil {
 		c.config.Logger.Info("the clock is confirmed", "offset", c.Offset())
 	}

@@ -8,7 +8,7 @@ import (
 const (
 	// readTimeout bounds the round trip of a reading, whose error is at most half of it.
 	readTimeout = 2 * time.Second
-	// While the clock is not right or no peer answers, comparisons follow each other at a delay that grows between these bounds.
+	// While the clock is not right or no peer responds, comparisons follow each other at a delay that grows between these bounds.
 	minRetryDelay, maxRetryDelay = 20 * time.Millisecond, 500 * time.Millisecond
 	optionalPeerTimeout          = 5 * time.Second
 	// minAdoptedStep exceeds the jitter of an origin, so that Now does not go back between steps.
@@ -91,14 +91,14 @@ func (c *Clock) startRound(peers []Peer, isPartial bool) {
 	}
 }
 
-// evaluateRound ends the round once the peers that have not answered cannot change its result.
+// evaluateRound ends the round once the peers that have not responded cannot change its result.
 func (c *Clock) evaluateRound() {
 	current, next, system := c.round, *c.state.Load(), c.readSystemOrigin()
 	tolerance := MaxOffset
 	if next.isContradicted {
 		tolerance /= 2 // A clock at the limit does not alternate between right and wrong.
 	}
-	// The majority is that of the hosts that answer, the node's own included. One clock is never enough.
+	// The majority is that of the hosts that respond, the node's own included. One clock is never enough.
 	majority := max(2, (1+min(current.hostCount, len(current.votes)+current.pendingCount))/2+1)
 	supporting := selectVotes(current.votes, system, tolerance)
 	var median origin

@@ -17,7 +17,7 @@ type Peer struct {
 
 var readMethod = rpc.NewMethod[rpc.Empty, reading](750, "clock.Read", append(rpc.ListStatusRoles(), rpc.RolePerspective, rpc.RoleWALArchive)...)
 
-// Serve answers the readers of NewReader. It reports the system clock, because each vote must be independent of the others.
+// Serve handles the calls of the readers of NewReader. It reports the system clock, because each vote must be independent of the others.
 func (c *Clock) Serve(mux *rpc.Mux) {
 	readMethod.Handle(mux, func(_ *rpc.Empty, reply func(*reading, error)) {
 		reply(&reading{c.config.ReadSystemClock().UnixNano()}, nil)

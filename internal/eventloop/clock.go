@@ -8,7 +8,7 @@ type Clock interface {
 	// Now returns the wall clock, which may step in either direction. The result has no monotonic reading, so
 	// time.Since and time.Until would compare it with the system clock.
 	Now() time.Time
-	// CheckClock returns an error while Now may be wrong. The node then stamps nothing, and gives no answer that
+	// CheckClock returns an error while Now may be wrong. The node then stamps nothing, and gives no response that
 	// depends on the time.
 	CheckClock() error
 }

@@ -12,14 +12,14 @@ import (
 )
 
 func TestQueueReleasesOnChangeTimeoutAndOverflow(t *testing.T) {
-	world := simenv.NewEnvironment(1, nil)
-	defer world.Close()
+	environment := simenv.NewEnvironment(1, nil)
+	defer environment.Close()
 	var outcomes []string
-	world.AddMachine("node", rpc.RoleReader, func(p *simenv.Process) func() {
+	environment.AddMachine("node", rpc.RoleReader, func(p *simenv.Process) func() {
 		queue, value := eventloop.NewWaitQueue(p, time.Second, 2), 0
 		waitFor := func(expected int) {
 			queue.Wait(func() bool { return value >= expected }, func(ready bool) {
-				outcomes = append(outcomes, fmt.Sprint(expected, " ", ready, " ", world.Elapsed().Round(100*time.Millisecond)))
+				outcomes = append(outcomes, fmt.Sprint(expected, " ", ready, " ", environment.Elapsed().Round(100*time.Millisecond)))
 			})
 		}
 		for expected := range 4 {
@@ -32,7 +32,7 @@ func TestQueueReleasesOnChangeTimeoutAndOverflow(t *testing.T) {
 		})
 		return nil
 	}).Start()
-	world.Run(time.Minute)
+	environment.Run(time.Minute)
 	if expected := []string{"0 true 0s", "3 false 0s", "1 true 500ms", "2 false 1s", "4 false 1.5s"}; !slices.Equal(outcomes, expected) {
 		t.Errorf("outcomes %q, expected %q", outcomes, expected)
 	}

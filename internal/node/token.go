@@ -40,7 +40,7 @@ func (n *node) newTokenRecorder(key *signingkey.TokenKey) func() {
 // reportToken makes a replica ineligible to lead while its token fails. It runs on the loop.
 func (n *node) reportToken() {
 	if started := n.role.Load(); started != nil && started.Replica != nil {
-		started.Replica.SetUnfit(raftgroup.CauseKey, n.keys.DescribeTokenFailure())
+		started.Replica.SetIneligible(raftgroup.CauseKey, n.keys.DescribeTokenFailure())
 	}
 }
 

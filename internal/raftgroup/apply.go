@@ -61,7 +61,7 @@ func (a *applier) checkLoad(err error) (ok bool) {
 	return !s.detached
 }
 
-// applyAndComplete applies an entry that is released and durable in the log, and answers the requests that waited for it.
+// applyAndComplete applies an entry that is released and durable in the log, and completes the requests that waited for it.
 func (a *applier) applyAndComplete(entry *raftpb.Entry) (ok bool) {
 	s := a.session
 	results, err := a.applyEntry(entry)

@@ -67,7 +67,7 @@ type checkedMachine struct {
 func (c checkedMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
 	switch m, index := c.model, len(c.commands); {
 	case m.isLossPossible:
-	case m.hasRecovered && m.isArchiveFaulty && !c.member.replica.session.restart.hasFloor:
+	case m.hasRecovered && m.isArchiveFaulty && !c.member.replica.session.restart.hasMinimumPosition:
 		// An old archive may have a history that the operator gave up. The reports keep this replica from joining with it.
 	case index == len(m.history):
 		m.history = append(m.history, string(command))
@@ -91,21 +91,21 @@ func (h panicHandler) Write(line []byte) (int, error) {
 }
 
 func startArchiveModel(t *testing.T, seed uint64) *archiveModel {
-	var world *simenv.Environment
-	world = simenv.NewEnvironment(seed, slog.NewTextHandler(panicHandler{t}, &slog.HandlerOptions{
+	var environment *simenv.Environment
+	environment = simenv.NewEnvironment(seed, slog.NewTextHandler(panicHandler{t}, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
-				return slog.Duration(slog.TimeKey, world.Elapsed())
+				return slog.Duration(slog.TimeKey, environment.Elapsed())
 			}
 			return attribute
 		},
 	}))
-	t.Cleanup(world.Close)
-	replicaCount, archive := 3+2*world.Random.IntN(2), simenv.NewArchiveServer()
-	m := &archiveModel{testGroup: addTestGroup(t, world, "replica-", replicaCount), clone: addTestGroup(t, world, "clone-", replicaCount)}
-	retainedLogBytes, defersNotices := int64(1<<10)<<world.Random.IntN(6), world.SampleChance(0.5)
-	if replicaCount == 5 && world.SampleChance(0.6) {
-		m.file = groupFile{5, 3 + 2*world.Random.IntN(2)}
+	t.Cleanup(environment.Close)
+	replicaCount, archive := 3+2*environment.Random.IntN(2), simenv.NewArchiveServer()
+	m := &archiveModel{testGroup: addTestGroup(t, environment, "replica-", replicaCount), clone: addTestGroup(t, environment, "clone-", replicaCount)}
+	retainedLogBytes, defersNotices := int64(1<<10)<<environment.Random.IntN(6), environment.SampleChance(0.5)
+	if replicaCount == 5 && environment.SampleChance(0.6) {
+		m.file = groupFile{5, 3 + 2*environment.Random.IntN(2)}
 	}
 	for _, g := range []*testGroup{m.testGroup, m.clone} {
 		g.archive, g.retainedLogBytes = archive, retainedLogBytes
@@ -161,7 +161,7 @@ func (m *archiveModel) sendRequests() {
 	}
 }
 
-// runFaults draws faults of processes and the network, and those of inject, and then ends them.
+// runFaults samples faults of processes and the network, and those of inject, and then ends them.
 func (m *archiveModel) runFaults(inject func(*testMember)) {
 	lateProbability, faultProbability := m.Random.Float64()*0.2, 0.01+m.Random.Float64()*0.08
 	m.archive.InterceptCreate = func(_, _ string, deliver func()) bool {
@@ -365,7 +365,7 @@ func (m *archiveModel) runRecovery() {
 			break
 		}
 		m.logFault("override", member)
-		member.Process().Post(member.replica.OverrideFloor)
+		member.Process().Post(member.replica.OverrideRestartRule)
 		if attempt > 8 {
 			break
 		}

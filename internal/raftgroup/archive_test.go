@@ -125,7 +125,7 @@ func TestArchiveBecomesCompleteAfterEachFault(t *testing.T) {
 		{"full", "is full", func(g *testGroup, _ *walarchive.MemoryStore) { g.archive.IsFull = true; g.commit(1) }},
 		{"old", "is old", func(g *testGroup, backup *walarchive.MemoryStore) { g.archive.ReplaceStore(backup) }},
 		{"empty", "is empty", func(g *testGroup, _ *walarchive.MemoryStore) { g.archive.ReplaceStore(walarchive.NewMemoryStore()) }},
-		{"corrupt head", "damaged", func(g *testGroup, _ *walarchive.MemoryStore) { g.corruptObject("/log/", 0) }},
+		{"corrupt head", "corrupt", func(g *testGroup, _ *walarchive.MemoryStore) { g.corruptObject("/log/", 0) }},
 		{"corrupt log", "corrupt", func(g *testGroup, _ *walarchive.MemoryStore) { g.corruptObject("/log/", 1) }},
 		{"corrupt part", "corrupt", func(g *testGroup, _ *walarchive.MemoryStore) { g.corruptObject("/blob/", 0) }},
 		{"corrupt manifest", "corrupt", func(g *testGroup, _ *walarchive.MemoryStore) { g.corruptObject("/manifest/", 0) }},
@@ -224,7 +224,7 @@ func (g *testGroup) overrideOnAdvice(expected string) {
 	if index < 0 {
 		g.t.Fatalf("no reason contains %q; the first is %q", expected, g.members[0].replica.Status().Reason)
 	}
-	g.members[index].replica.OverrideFloor()
+	g.members[index].replica.OverrideRestartRule()
 }
 
 func TestLostMajorityWithAnOpenSuspensionWaitsForOverride(t *testing.T) {
@@ -346,7 +346,7 @@ func TestLateAppendOfALostLeaderReplacesCommittedEntries(t *testing.T) {
 	}
 	g.commit(5)
 	if g.checkConvergence(); !slices.Contains(g.members[0].list.commands, "late") {
-		t.Errorf("the group lacks the archived command: %q", g.members[0].list.commands)
+		t.Errorf("the group is missing the archived command: %q", g.members[0].list.commands)
 	}
 	g.checkArchiveHasEverything()
 }
@@ -399,7 +399,7 @@ func TestEntriesOfTheSameTermGiveWayToTheArchive(t *testing.T) {
 	requireErrorIs(t, g.awaitOutcome(first), rpc.ErrUnavailable)
 	g.commit(2)
 	if g.checkConvergence(); slices.Contains(g.members[0].list.commands, "first") {
-		t.Errorf("the group has applied a command that the archive lacks: %q", g.members[0].list.commands)
+		t.Errorf("the group has applied a command that the archive is missing: %q", g.members[0].list.commands)
 	}
 }
 
@@ -413,7 +413,7 @@ func TestDiskFromBeforeARecoveryIsSetAsideByTheArchive(t *testing.T) {
 	g.restoreDisks(disks...)
 	g.acknowledged = g.acknowledged[:5]
 	g.checkConvergence()
-	g.members[0].replica.OverrideFloor()
+	g.members[0].replica.OverrideRestartRule()
 	g.waitUntil(10*time.Second, "the override is applied", func() bool { return slices.Contains(g.members[0].list.commands, "override") })
 	g.commit(5)
 	g.awaitCompleteArchive()
@@ -456,7 +456,7 @@ func TestSnapshotFromTheArchiveDiscardsNoAcknowledgedEntry(t *testing.T) {
 	g.checkConvergence()
 }
 
-func TestLeaderThatAloneIsMissingTheArchiveTransfersLeadership(t *testing.T) {
+func TestLeaderTransfersIfOnlyItCannotReachTheArchive(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	leader, _ := g.splitRoles()
 	g.Block(leader.Name, simenv.ArchiveName)

@@ -62,7 +62,7 @@ type archiver struct {
 	requiredIndex uint64
 	// generation is that of the next append, which starts at nextIndex.
 	generation, nextIndex uint64
-	// archivedIndex is the last entry of the log that the archive is known to have held.
+	// archivedIndex is the last entry of the log that the archive is known to have stored.
 	archivedIndex uint64
 	// record is the archiveRecord at the end of the log, including proposals.
 	record archiveRecord
@@ -80,7 +80,7 @@ type archiver struct {
 	objection string
 
 	// unfinishedGeneration is the generation that this term has started, until it has a snapshot. In any other generation, a
-	// missing snapshot is damage. A suspension cannot tell the two apart, because an outage opens one too.
+	// missing snapshot is corruption. A suspension cannot tell the two apart, because an outage opens one too.
 	unfinishedGeneration uint64
 	// generationCause is why this term started the first generation of the current suspension, or "".
 	generationCause string
@@ -206,7 +206,7 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 		switch a.isCalling = false; {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrCorrupt):
-			a.snapshots.damage = err
+			a.snapshots.corruption = err
 			a.recordArchiveError(err)
 		case err != nil:
 			// A store that has just shown its head but fails another append is not restarting, so that time counts twice. An idle
@@ -258,19 +258,19 @@ func (a *archiver) locateHead() {
 // The archive is never repaired in place, so no reader can mistake a partly repaired one for complete.
 func (a *archiver) examineHead() {
 	s := a.session
-	head, relation, damage := a.head, s.relateEntry(a.head.Last), a.snapshots.damage
+	head, relation, corruption := a.head, s.relateEntry(a.head.Last), a.snapshots.corruption
 	a.objection, a.snapshots = "", snapshotUploader{isCalling: a.snapshots.isCalling}
 	switch {
 	case head.Generation == 0:
 		a.startGeneration("the archive is empty", false)
 	case head.Generation < a.record.Generation:
-		a.startGeneration("the archive lacks the current generation", head.IsCorrupt || relation > relationCompacted)
+		a.startGeneration("the archive is missing the current generation", head.IsCorrupt || relation > relationCompacted)
 	case head.IsCorrupt && head.Generation == a.record.Generation && head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1):
-		a.startGeneration("the last object of the archive is damaged", false)
+		a.startGeneration("the last object of the archive is corrupt", false)
 	case head.IsCorrupt || head.Generation > a.record.Generation || relation > relationCompacted:
 		a.yieldToArchive(head)
-	case damage != nil:
-		a.startGeneration(damage.Error(), false)
+	case corruption != nil:
+		a.startGeneration(corruption.Error(), false)
 	case s.applied.Archive.IsActive && head.Last.Index < s.applied.Position.Index || head.Last.Index < a.archivedIndex:
 		a.startGeneration(fmt.Sprintf("the archive is old: it has lost the entries after index %d", head.Last.Index), false)
 	case relation == relationCompacted:
@@ -281,14 +281,14 @@ func (a *archiver) examineHead() {
 	s.post(func() {}) // Starts the next call.
 }
 
-// yieldToArchive replays an archive that has entries which the log lacks. If that has just failed, the leader waits for an operator.
+// yieldToArchive replays an archive that has entries which the log is missing. If that has just failed, the leader waits for an operator.
 func (a *archiver) yieldToArchive(head walarchive.Head) {
 	s := a.session
 	if problem := s.replay.findReplayProblem(head); problem != "" {
 		a.phase, a.waitTicks, a.objection = phaseLocating, replayIntervalTicks, problem+", so "+OverrideAdvice
 		return
 	}
-	s.replay.requestReplay("the archive has entries that the leader lacks")
+	s.replay.requestReplay("the archive has entries that the leader is missing")
 	s.replay.startReplay(head)
 }
 

@@ -29,12 +29,12 @@ type snapshotUploader struct {
 	logBytes   uint64 // archiveRecord.LogBytes
 	stateBytes uint64
 
-	// damage, unless it is nil, makes the next examineHead start a generation.
-	damage error
+	// corruption, unless it is nil, makes the next examineHead start a generation.
+	corruption error
 }
 
 func (u *snapshotUploader) isCurrent(generation uint64) bool {
-	return u.isLocated && u.generation == generation && u.damage == nil
+	return u.isLocated && u.generation == generation && u.corruption == nil
 }
 
 // isDue also counts entries, because each may be an object, which costs the store memory and a replay a call.
@@ -86,8 +86,8 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed f
 	})
 }
 
-func (a *archiver) reportArchiveCorruption(damage error) {
-	a.phase, a.waitTicks, a.snapshots.damage = phaseLocating, archiveRetryTicks, damage
+func (a *archiver) reportArchiveCorruption(corruption error) {
+	a.phase, a.waitTicks, a.snapshots.corruption = phaseLocating, archiveRetryTicks, corruption
 }
 
 func (a *archiver) locateSnapshot() {
@@ -103,7 +103,7 @@ func (a *archiver) locateSnapshot() {
 // recordSnapshot takes the newest snapshot, or nil.
 func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
 	u := &a.snapshots
-	*u = snapshotUploader{isLocated: true, damage: u.damage}
+	*u = snapshotUploader{isLocated: true, corruption: u.corruption}
 	if snapshot == nil {
 		return
 	}

@@ -16,7 +16,7 @@ func (g *testGroup) listObjectNames(substring string) []string {
 	return slices.DeleteFunc(g.archive.Store.ListNames(), func(name string) bool { return !strings.Contains(name, substring) })
 }
 
-func TestSnapshotCorruptDuringASuspensionStartsAGeneration(t *testing.T) {
+func TestSnapshotCorruptedDuringASuspensionStartsAGeneration(t *testing.T) {
 	for _, test := range []struct {
 		name, substring, expectedProblem string
 		isDeleted                        bool

@@ -7,7 +7,7 @@ import (
 )
 
 // BufferedMachine is a StateMachine whose writes go through a write buffer instead of Pebble's memtable, which suits
-// keys that mostly ascend. Its Apply and ApplyOverride get a nil batch, and Replica.State lacks its recent writes.
+// keys that mostly ascend. Its Apply and ApplyOverride get a nil batch, and Replica.State is missing its recent writes.
 type BufferedMachine interface {
 	// SetBuffer precedes each Load. Only Apply and ApplyOverride may write to buffer.
 	SetBuffer(buffer *writebuffer.Buffer)
@@ -19,7 +19,7 @@ type EntryFinisher interface {
 	FinishEntry()
 }
 
-// Applying waits for the disk while the write buffer holds this multiple of its nominal size.
+// Applying waits for the disk while the write buffer contains this multiple of its nominal size.
 const maxBufferFactor = 4
 
 // bufferFlush schedules the flushes of a write buffer.

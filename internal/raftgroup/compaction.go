@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A replica that is catching up can hold the log at up to this multiple of RetainedLogBytes.
+	// A replica that is catching up can keep the log at up to this multiple of RetainedLogBytes.
 	maxRetentionFactor = 32
 	// A restart replays at most this many segments. Pebble alone flushes rarely if commands write
 	// little to the state database.

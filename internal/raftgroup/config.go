@@ -41,7 +41,7 @@ type StateMachine interface {
 // OverrideObserver is implemented by a StateMachine that must know when committed commands may
 // have been lost.
 type OverrideObserver interface {
-	// ApplyOverride is applied at the same log position on all replicas, after OverrideFloor and
+	// ApplyOverride is applied at the same log position on all replicas, after OverrideRestartRule and
 	// before any command of a leader that was elected with its help.
 	ApplyOverride(batch *pebble.Batch) error
 }
@@ -86,43 +86,43 @@ type HistoryChecker interface {
 
 // The classes of errors from which a replica recovers without an operator.
 var (
-	// ErrCorrupt marks damaged local data. The replica discards its disk and rejoins, once the
+	// ErrCorrupt marks corrupt local data. The replica discards its disk and rejoins, once the
 	// other replicas have proven that they can commit without it.
 	ErrCorrupt = storage.ErrCorrupt
 	// ErrStorage marks a failed disk operation. The replica reopens its disk until that succeeds.
 	// An error that wraps a system call error belongs to this class too.
 	ErrStorage = storage.ErrStorage
-	// ErrExternalBehind, from Load at start, says that the external state lacks data that the state
+	// ErrExternalBehind, from Load at start, says that the external state is missing data that the state
 	// database refers to. The replica calls FetchExternal with sourceID 0 and then Load again.
 	ErrExternalBehind = errors.New("external state is behind the state database")
 )
 
 // Config configures a replica.
 type Config struct {
-	// DiscardedCorruption, unless it is nil, describes damage for which the caller has emptied Directory.
+	// DiscardedCorruption, unless it is nil, describes corruption for which the caller has emptied Directory.
 	DiscardedCorruption error
 
 	Loop eventloop.Loop
 	FS   vfs.FS
-	// Directory holds the Raft log and the state database, and nothing else.
+	// Directory contains the Raft log and the state database, and nothing else.
 	Directory string
 	// Group names the group in messages and on disk, so that groups cannot be mixed up.
 	Group string
 	// ID is the replica number, from 1.
 	ID uint64
-	// Peers holds the other replicas, whose numbers leave no gap. An entry for ID itself is ignored.
+	// Peers contains the other replicas, whose numbers leave no gap. An entry for ID itself is ignored.
 	Peers map[uint64]rpc.Caller
 	// VoterCount is the number of replicas, from the first, that should vote. 0 means all.
 	VoterCount int
-	// AppendPeers holds second connections to Peers, for log entries, so that no heartbeat or vote
+	// AppendPeers contains second connections to Peers, for log entries, so that no heartbeat or vote
 	// waits behind them. Without it, they travel through Peers.
 	AppendPeers map[uint64]rpc.Caller
 	// Archive, unless it is nil, receives every entry before any replica applies it.
 	Archive *walarchive.Archive
-	// Preferred makes the leader hand over to this replica once it has kept up for Limits.LeadershipTransferDelay.
+	// Preferred makes the leader transfer leadership to this replica once it has kept up for Limits.LeadershipTransferDelay.
 	Preferred bool
 	// ListDependency, unless it is nil, returns the replicas of the group named DependencyName, whose leader this
-	// group's leader calls. A replica that cannot reach it is unfit for CauseDependency.
+	// group's leader calls. A replica that cannot reach it is ineligible for CauseDependency.
 	ListDependency func() []rpc.Caller
 	DependencyName string
 	// CountDependencies, unless it is nil, returns the number of groups in ListDependency, each of which must have a reachable leader.

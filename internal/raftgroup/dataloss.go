@@ -22,10 +22,10 @@ type roundSummary struct {
 	// highest has the highest Term, the highest Last of another voter that is not superseded, and the
 	// highest PendingOverride that no replica has applied.
 	highest report
-	// lostIDs holds the voters that are empty or superseded. The two counts are of voters too.
-	lostIDs, supersededIDs    []uint64
-	joinedCount, atFloorCount int
-	// hasEntries means that a replica has held an entry, so the group is not new.
+	// lostIDs contains the voters that are empty or superseded. The two counts are of voters too.
+	lostIDs, supersededIDs     []uint64
+	joinedCount, caughtUpCount int
+	// hasEntries means that a replica has stored an entry, so the group is not new.
 	hasEntries bool
 	// highestKept is highest.Last if no override gives up a log.
 	highestKept wal.Position
@@ -46,7 +46,7 @@ func (rule *restartRule) summarizeRound() (summary roundSummary) {
 	ids, highest := slices.Sorted(maps.Keys(reports)), &summary.highest
 	// The most recent log has all committed entries of its history, even if it has not applied the start of that history.
 	newest := reports[slices.MaxFunc(ids, func(a, b uint64) int { return reports[a].Last.Compare(reports[b].Last) })]
-	var holders []*report
+	var otherVoters []*report
 	summary.hasEntries = s.archiveHealth.highestGeneration != 0
 	for _, id := range ids {
 		current := reports[id]
@@ -67,29 +67,29 @@ func (rule *restartRule) summarizeRound() (summary roundSummary) {
 		if !current.Waiting && s.voters.isVoter(id) {
 			summary.joinedCount++
 			if !current.IsBelowMinimumPosition {
-				summary.atFloorCount++
+				summary.caughtUpCount++
 			}
 		}
 		if id != s.config.ID && s.voters.isVoter(id) {
-			holders = append(holders, current)
+			otherVoters = append(otherVoters, current)
 		}
-		// The override of a replica with a damaged state was meant to continue its log, not to give it up.
+		// The override of a replica with a corrupt state was meant to continue its log, not to give it up.
 		if !current.LogOnly && !slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].Applied.Override >= current.PendingOverride }) {
 			highest.PendingOverride = max(highest.PendingOverride, current.PendingOverride)
 		}
 	}
-	for _, holder := range holders {
-		if holder.Last.Compare(summary.highestKept) > 0 {
-			summary.highestKept = holder.Last
+	for _, voter := range otherVoters {
+		if voter.Last.Compare(summary.highestKept) > 0 {
+			summary.highestKept = voter.Last
 		}
 		// An override also gives up a log whose replica is halted.
-		if holder.Last.Compare(highest.Last) > 0 && (!holder.LogOnly || !rule.isLossAccepted(&summary)) {
-			highest.Last = holder.Last
+		if voter.Last.Compare(highest.Last) > 0 && (!voter.LogOnly || !rule.isLossAccepted(&summary)) {
+			highest.Last = voter.Last
 		}
 	}
-	// An override has accepted only what was missing when it gave this replica its floor.
-	if rule.hasFloor && highest.Last.Compare(rule.floor) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
-		rule.findLatestOverride(highest) <= rule.floorOverride {
+	// An override has accepted only what was missing when it gave this replica its minimum position.
+	if rule.hasMinimumPosition && highest.Last.Compare(rule.minimumPosition) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
+		rule.findLatestOverride(highest) <= rule.confirmedOverride {
 		summary.isLossNew, highest.Last = true, summary.highestKept
 	}
 	return summary
@@ -107,11 +107,11 @@ func (rule *restartRule) isLossAccepted(summary *roundSummary) bool {
 	return !summary.isLossNew && (rule.overridden || summary.highest.PendingOverride != 0)
 }
 
-// describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
+// describeLoss returns why the reports of a round give no minimum position, or "". A majority of empty or superseded disks
 // may have been the only quorum of a command, unless the archive has every command.
 func (rule *restartRule) describeLoss(summary *roundSummary) string {
 	s := rule.session
-	if s.replica.discarder.lastKeptIndex.Load() != 0 && !rule.hasFloor && !rule.isLossAccepted(summary) {
+	if s.replica.discarder.lastKeptIndex.Load() != 0 && !rule.hasMinimumPosition && !rule.isLossAccepted(summary) {
 		return errEntriesDiscarded.Error() + ", so " + OverrideAdvice
 	}
 	if !rule.isLossAccepted(summary) && summary.hasEntries && s.voters.isMajority(len(summary.lostIDs)) && !s.replay.isArchiveComplete(summary) {

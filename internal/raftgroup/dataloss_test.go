@@ -11,23 +11,23 @@ import (
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
-// commitOnMajority commits two commands on all replicas, and three more on the leader and holderCount-1 others.
+// commitOnMajority commits two commands on all replicas, and three more on the leader and majorityCount-1 others.
 // It stops the holders, so that they can be started with any disks.
-func commitOnMajority(t *testing.T, replicaCount, holderCount int) (g *testGroup, holders, lagging []*testMember) {
+func commitOnMajority(t *testing.T, replicaCount, majorityCount int) (g *testGroup, majority, lagging []*testMember) {
 	g = startTestGroup(t, replicaCount)
 	g.commit(2)
 	g.checkConvergence()
 	leader, followers := g.splitRoles()
-	holders, lagging = append([]*testMember{leader}, followers[:holderCount-1]...), followers[holderCount-1:]
+	majority, lagging = append([]*testMember{leader}, followers[:majorityCount-1]...), followers[majorityCount-1:]
 	for _, member := range lagging {
 		g.Isolate(member.Name)
 	}
 	g.commit(3)
-	for _, member := range holders {
+	for _, member := range majority {
 		member.Kill()
 	}
 	g.Heal()
-	return g, holders, lagging
+	return g, majority, lagging
 }
 
 func (g *testGroup) checkWaitsForOperator(member *testMember) {
@@ -55,7 +55,7 @@ func TestMajorityOfEmptyDisksWaitsForOverride(t *testing.T) {
 					overridden.restartWithDisk(overridden.Disk)
 					g.checkWaitsForOperator(overridden)
 				}
-				overridden.replica.OverrideFloor()
+				overridden.replica.OverrideRestartRule()
 				g.acknowledged = g.acknowledged[:2]
 				g.checkConvergence()
 				if expected := append(slices.Clone(g.acknowledged), "override"); !slices.Equal(overridden.list.commands, expected) {
@@ -108,32 +108,32 @@ func TestOverrideOnReadyReplicaActsOnlyIfTheGroupIsLost(t *testing.T) {
 }
 
 func TestMinorityOfEmptyDisksRecoversByItself(t *testing.T) {
-	g, holders, _ := commitOnMajority(t, 5, 3)
-	holders[0].restartWithDisk(simenv.NewDisk())
-	holders[1].restartWithDisk(simenv.NewDisk())
-	holders[2].Start()
+	g, majority, _ := commitOnMajority(t, 5, 3)
+	majority[0].restartWithDisk(simenv.NewDisk())
+	majority[1].restartWithDisk(simenv.NewDisk())
+	majority[2].Start()
 	g.checkConvergence()
 }
 
 func TestWaitEndsWhenDiskIsMountedAgain(t *testing.T) {
-	g, holders, _ := commitOnMajority(t, 3, 2)
-	disk := holders[0].Disk
-	for _, member := range holders {
+	g, majority, _ := commitOnMajority(t, 3, 2)
+	disk := majority[0].Disk
+	for _, member := range majority {
 		member.restartWithDisk(simenv.NewDisk())
 	}
-	g.checkWaitsForOperator(holders[0])
-	holders[0].restartWithDisk(disk)
+	g.checkWaitsForOperator(majority[0])
+	majority[0].restartWithDisk(disk)
 	g.checkConvergence()
 }
 
 func TestReplicaThatHasNotCaughtUpCountsAsEmpty(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
-			g, holders, _ := commitOnMajority(t, 3, 2)
-			first, second := holders[0], holders[1]
+			g, majority, _ := commitOnMajority(t, 3, 2)
+			first, second := majority[0], majority[1]
 			first.restartWithDisk(simenv.NewDisk())
 			second.Start()
-			g.waitUntil(time.Second, "the erased replica has its floor", func() bool {
+			g.waitUntil(time.Second, "the erased replica has its minimum position", func() bool {
 				return strings.Contains(first.replica.Status().Reason, "to the floor")
 			})
 			second.Kill()
@@ -147,7 +147,7 @@ func TestReplicaThatHasNotCaughtUpCountsAsEmpty(t *testing.T) {
 	}
 }
 
-// droppingCaller never sends or answers the calls of one method.
+// droppingCaller never sends or completes the calls of one method.
 type droppingCaller struct {
 	rpc.Caller
 	droppedMethod *uint16
@@ -182,7 +182,7 @@ func TestOldDisksThatReturnOneAfterAnotherStartAHistory(t *testing.T) {
 			*droppedMethods[second] = methodStep.ID()
 			g.Heal()
 			first.restartWithDisk(oldDisk.Clone())
-			g.waitUntil(time.Second, "the first replica has its floor", func() bool { return strings.Contains(first.replica.Status().Reason, "to the floor") })
+			g.waitUntil(time.Second, "the first replica has its minimum position", func() bool { return strings.Contains(first.replica.Status().Reason, "to the floor") })
 			if voter == "first" {
 				second.restartWithDisk(oldDisk)
 				*droppedMethods[second] = methodReport.ID()
@@ -225,7 +225,7 @@ func TestCrashDuringFirstStartIsNoLossOfData(t *testing.T) {
 		member.Start()
 		g.Run(tickInterval / 5)
 	}
-	late.Kill() // It has answered the others, and has not repeated its own queries yet.
+	late.Kill() // It has responded to the others, and has not repeated its own queries yet.
 	g.Run(5 * time.Second)
 	erased.restartWithDisk(simenv.NewDisk())
 	late.Start()

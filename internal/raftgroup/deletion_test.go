@@ -36,7 +36,7 @@ func (g *testGroup) deleteFiles(directory, pattern string, members ...*testMembe
 	}
 }
 
-// checkRestartOfAll checks that the disks alone hold every acknowledged command.
+// checkRestartOfAll checks that the disks alone store every acknowledged command.
 func (g *testGroup) checkRestartOfAll() {
 	g.t.Helper()
 	for _, member := range g.members {
@@ -103,7 +103,7 @@ func TestFilesDeletedOnAllReplicasLoseNoCommand(t *testing.T) {
 	}
 }
 
-func TestFilesDeletedOnAllReplicasWithoutAnArchiveAreNoUndetectedLoss(t *testing.T) {
+func TestFilesDeletedOnAllReplicasWithoutAnArchiveAreReportedAsLost(t *testing.T) {
 	for _, test := range deletions {
 		for _, commandCount := range []int{2, 100} {
 			t.Run(fmt.Sprintf("%s/%s, %d commands", test.directory, test.pattern, commandCount), func(t *testing.T) {
@@ -129,7 +129,7 @@ func TestOverrideEndsTheWaitAfterTheLogsOfAllReplicasAreDeleted(t *testing.T) {
 	g.propose(leader, "after the deletion")
 	g.Run(time.Second)
 	g.checkWaitsForOperator(leader)
-	leader.replica.OverrideFloor()
+	leader.replica.OverrideRestartRule()
 	g.acknowledged = nil
 	g.commit(1)
 	g.checkConvergence()

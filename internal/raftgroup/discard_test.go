@@ -50,7 +50,7 @@ func TestGroupContinuesBeforeACommandThatHaltsEveryReplica(t *testing.T) {
 				g.commit(2)
 				g.checkArchiveHasEverything()
 				if commands := g.members[0].list.commands; !slices.Contains(commands, "override") {
-					t.Errorf("the commands %q lack the override", commands)
+					t.Errorf("the commands %q are missing the override", commands)
 				}
 			})
 		}

@@ -25,7 +25,7 @@ const (
 	stateDirectoryPrefix = "state-"
 )
 
-// disk owns the files of a session. Its methods run off the loop. The directory holds log/, one
+// disk owns the files of a session. Its methods run off the loop. The directory contains log/, one
 // state-<generation>/ per state database, and a marker file whose name selects the current one.
 type disk struct {
 	config *Config
@@ -131,7 +131,7 @@ func (d *disk) createFirstState() (*stateStore, error) {
 	return state, d.selectState(state)
 }
 
-// checkDirectoryUnused verifies that a directory without a marker holds only what an interrupted first start leaves.
+// checkDirectoryUnused verifies that a directory without a marker contains only what an interrupted first start leaves.
 func checkDirectoryUnused(fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
 	if err != nil {

@@ -18,13 +18,13 @@ const (
 	jitterTicks   = 3
 	// A pre-vote changes no state, so it is repeated sooner.
 	preVoteTicks = 2
-	// An unfit replica campaigns unfitTicks later, and so only if no fitter one can win.
-	unfitTicks = 10
+	// An ineligible replica campaigns ineligibleTicks later, and so only if no more eligible one can win.
+	ineligibleTicks = 10
 	// A leader steps down after resignTicks without a quorum's messages. Raft alone notices that only when a whole period of
 	// checkQuorumTicks has passed, which can take twice as long.
 	resignTicks      = 10
 	checkQuorumTicks = 8
-	// A leader applies only its own durable entries, so it hands over when its disk stalls and a follower's does not.
+	// A leader applies only its own durable entries, so it transfers leadership when its disk stalls and a follower's does not.
 	stalledWriteTimeout = 1500 * time.Millisecond
 
 	maxMessageBytes  = 1 << 20
@@ -73,7 +73,7 @@ func (e *election) tick() {
 	}
 	timeoutTicks := e.timeoutTicks
 	if s.transfer.hasMoreEligiblePeer() {
-		timeoutTicks += unfitTicks
+		timeoutTicks += ineligibleTicks
 	}
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
 	if e.unresponsiveTicks >= timeoutTicks && !s.release.hasReleasedBacklog() {
@@ -106,7 +106,7 @@ func (e *election) resign() {
 func (e *election) campaign() {
 	s := e.session
 	switch {
-	case !s.restart.atFloor || !s.voters.isVoter(s.config.ID) || s.replay.isRollback || s.downloads.current != nil && !s.downloads.current.complete:
+	case !s.restart.isCaughtUp || !s.voters.isVoter(s.config.ID) || s.replay.isRollback || s.downloads.current != nil && !s.downloads.current.complete:
 	case s.tail.last == s.log.GetLast():
 		s.logIgnored(s.node.Campaign())
 		e.resetTimer(preVoteTicks)
@@ -143,7 +143,7 @@ func (e *election) stepPeerMessage(m *raftpb.Message) {
 			return // As in campaign. The leader repeats it after the next acknowledgment.
 		}
 	case raftpb.MsgAppResp:
-		// It answers a message of an earlier term. Raft would take it for an acknowledgment of index 0, and send a snapshot.
+		// It responds to a message of an earlier term. Raft would take it for an acknowledgment of index 0, and send a snapshot.
 		if m.GetIndex() == 0 && !m.GetReject() && m.GetTerm() == s.leaderTerm {
 			return
 		}

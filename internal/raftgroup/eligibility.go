@@ -6,7 +6,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
 
-// The causes that a caller of SetUnfit may declare.
+// The causes that a caller of SetIneligible may declare.
 const (
 	CauseStall      = leadership.CauseStall
 	CauseDependency = leadership.CauseDependency
@@ -28,14 +28,14 @@ func (c *causeSet) update(cause leadership.Cause, reason string) {
 		c.causes |= cause
 	}
 	if c.causes != previous {
-		c.logger.Info("fitness to lead changed", "unfit", reason)
+		c.logger.Info("leader eligibility changed", "ineligibility", reason)
 	}
 }
 
-// SetUnfit declares the replica unfit to lead for cause, or withdraws cause if reason is empty. It may
-// be called from any goroutine, and repeatedly. An unfit replica hands over, leaves elections to
-// fitter replicas and is not a preferred replica. If no replica is fitter it still leads, so the
-// state machine must refuse what would be wrong. Status.Ready is not affected.
-func (r *Replica) SetUnfit(cause leadership.Cause, reason string) {
+// SetIneligible declares the replica ineligible to lead for cause, or withdraws cause if reason is empty. It may
+// be called from any goroutine, and repeatedly. An ineligible replica transfers leadership, leaves elections to
+// more eligible replicas and is not a preferred replica. If no replica is more eligible it still leads, so the
+// state machine must reject what would be wrong. Status.Ready is not affected.
+func (r *Replica) SetIneligible(cause leadership.Cause, reason string) {
 	r.config.Loop.Post(func() { r.ineligibility.update(cause, reason) })
 }

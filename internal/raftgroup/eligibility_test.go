@@ -7,48 +7,48 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
 
-func TestUnfitLeaderHandsOverAtOnceAndIsNotPreferred(t *testing.T) {
+func TestIneligibleLeaderTransfersAtOnceAndIsNotPreferred(t *testing.T) {
 	g := startTestGroup(t, 3)
 	preferred := g.members[0]
 	preferred.restartAsPreferred(preferred.Disk)
 	g.waitUntil(20*time.Second, "the preferred replica leads", func() bool { return preferred.list.leader })
 	g.Run(time.Second)
 
-	preferred.replica.SetUnfit(leadership.CauseClock, "the clock is 2 days ahead")
+	preferred.replica.SetIneligible(leadership.CauseClock, "the clock is 2 days ahead")
 	g.waitUntil(200*time.Millisecond, "another replica leads", func() bool { return g.findLeader() != nil && !preferred.list.leader })
 	leader, _ := g.splitRoles()
 	term := leader.replica.Status().Term
 	g.Run(time.Minute)
 	g.requireLeader(leader, term)
 
-	preferred.replica.SetUnfit(leadership.CauseClock, "")
+	preferred.replica.SetIneligible(leadership.CauseClock, "")
 	g.waitUntil(20*time.Second, "the preferred replica leads again", func() bool { return preferred.list.leader })
 }
 
-func TestUnfitReplicaLeavesElectionsAndTransfersToFitOne(t *testing.T) {
+func TestIneligibleReplicaLeavesElectionsAndTransfersToAnEligibleOne(t *testing.T) {
 	for name, depose := range map[string]func(*testMember){
 		"crash":    func(m *testMember) { m.Kill() },
 		"transfer": func(m *testMember) { m.replica.TransferLeadership() },
 	} {
-		for unfitIndex := range 2 {
+		for ineligibleIndex := range 2 {
 			t.Run(name, func(t *testing.T) {
 				g := startTestGroup(t, 3)
 				leader, followers := g.splitRoles()
 				term := leader.replica.Status().Term
-				followers[unfitIndex].replica.SetUnfit(leadership.CauseClock, "wrong clock")
+				followers[ineligibleIndex].replica.SetIneligible(leadership.CauseClock, "wrong clock")
 				g.Run(time.Second)
 				depose(leader)
 				g.Run(5 * time.Second)
-				g.requireLeader(followers[1-unfitIndex], term+1)
+				g.requireLeader(followers[1-ineligibleIndex], term+1)
 			})
 		}
 	}
 }
 
-func TestUnfitReplicaLeadsIfNoneIsFitter(t *testing.T) {
+func TestIneligibleReplicaLeadsIfNoneIsMoreEligible(t *testing.T) {
 	g := startTestGroup(t, 3)
 	for _, member := range g.members {
-		member.replica.SetUnfit(leadership.CauseClock, "wrong clock")
+		member.replica.SetIneligible(leadership.CauseClock, "wrong clock")
 	}
 	g.Run(5 * time.Second)
 	leader, followers := g.splitRoles()
@@ -56,7 +56,7 @@ func TestUnfitReplicaLeadsIfNoneIsFitter(t *testing.T) {
 	g.Run(time.Minute)
 	g.requireLeader(leader, term)
 
-	followers[1].replica.SetUnfit(leadership.CauseClock, "")
+	followers[1].replica.SetIneligible(leadership.CauseClock, "")
 	g.Run(5 * time.Second)
 	if !followers[1].list.leader {
 		t.Fatalf("%s does not lead, although only its clock is right", followers[1].Name)
@@ -70,8 +70,8 @@ func TestFailedSignerCostsOneChangeOfLeader(t *testing.T) {
 	failed, _ := g.splitRoles()
 	g.countLeaderChanges(5 * time.Second)
 	term := failed.replica.Status().Term
-	for _, reason := range []string{"the token does not answer", ""} {
-		failed.replica.SetUnfit(CauseKey, reason)
+	for _, reason := range []string{"the token does not respond", ""} {
+		failed.replica.SetIneligible(CauseKey, reason)
 		g.Run(time.Second)
 		g.countLeaderChanges(time.Minute)
 		if leader, _ := g.splitRoles(); leader == failed || leader.replica.Status().Term != term+1 {

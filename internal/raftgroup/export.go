@@ -26,7 +26,7 @@ type exporter struct {
 }
 
 // export is a snapshot that another replica is reading. It is sent as keys and values, not as
-// files, so Pebble checks every block on the way and local damage does not spread.
+// files, so Pebble checks every block on the way and local corruption does not spread.
 type export struct {
 	downloadID uint64
 	// sourceTerm is the replica's term after the snapshot was taken, or 0 before.

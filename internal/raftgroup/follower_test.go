@@ -19,7 +19,7 @@ import (
 // slowLink delivers requests in order at bytesPerSecond, as a connection does.
 type slowLink struct {
 	rpc.Caller
-	world          *simenv.Environment
+	environment    *simenv.Environment
 	bytesPerSecond int
 	busyUntil      time.Duration
 	byteCount      int
@@ -27,8 +27,8 @@ type slowLink struct {
 
 func (l *slowLink) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
 	l.byteCount += len(request)
-	l.busyUntil = max(l.busyUntil, l.world.Elapsed()) + time.Duration(len(request))*time.Second/time.Duration(l.bytesPerSecond)
-	l.world.After(l.busyUntil-l.world.Elapsed(), func() { l.Caller.Send(method, request, timeout, done) })
+	l.busyUntil = max(l.busyUntil, l.environment.Elapsed()) + time.Duration(len(request))*time.Second/time.Duration(l.bytesPerSecond)
+	l.environment.After(l.busyUntil-l.environment.Elapsed(), func() { l.Caller.Send(method, request, timeout, done) })
 }
 
 // startLinkedGroup returns a group with a long log, in which each connection is a slowLink.
@@ -39,8 +39,8 @@ func startLinkedGroup(t *testing.T) *testGroup {
 		member.configure = func(config *Config) {
 			config.AppendPeers = make(map[uint64]rpc.Caller)
 			for id, peer := range config.Peers {
-				config.Peers[id] = &slowLink{Caller: peer, world: g.Environment, bytesPerSecond: 1 << 30}
-				config.AppendPeers[id] = &slowLink{Caller: peer, world: g.Environment, bytesPerSecond: 1 << 30}
+				config.Peers[id] = &slowLink{Caller: peer, environment: g.Environment, bytesPerSecond: 1 << 30}
+				config.AppendPeers[id] = &slowLink{Caller: peer, environment: g.Environment, bytesPerSecond: 1 << 30}
 			}
 		}
 	}

@@ -68,7 +68,7 @@ type testGroup struct {
 	*simenv.Environment
 	t       *testing.T
 	members []*testMember
-	// acknowledged holds the commands that were committed, in order.
+	// acknowledged contains the commands that were committed, in order.
 	acknowledged []string
 	// commandPadding is added to the length of the commands from commit.
 	commandPadding   int
@@ -79,13 +79,13 @@ type testGroup struct {
 
 func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 	t.Helper()
-	world := simenv.NewEnvironment(1, slog.NewTextHandler(t.Output(), nil))
-	t.Cleanup(world.Close)
-	return addTestGroup(t, world, "replica-", replicaCount)
+	environment := simenv.NewEnvironment(1, slog.NewTextHandler(t.Output(), nil))
+	t.Cleanup(environment.Close)
+	return addTestGroup(t, environment, "replica-", replicaCount)
 }
 
-func addTestGroup(t *testing.T, world *simenv.Environment, namePrefix string, replicaCount int) *testGroup {
-	g := &testGroup{Environment: world, t: t, retainedLogBytes: 2 << 10}
+func addTestGroup(t *testing.T, environment *simenv.Environment, namePrefix string, replicaCount int) *testGroup {
+	g := &testGroup{Environment: environment, t: t, retainedLogBytes: 2 << 10}
 	var names []string
 	for i := range replicaCount {
 		names = append(names, fmt.Sprint(namePrefix, i+1))
@@ -166,9 +166,9 @@ func (g *testGroup) splitRoles() (leader *testMember, followers []*testMember) {
 	return leader, slices.DeleteFunc(slices.Clone(g.members), func(member *testMember) bool { return member == leader })
 }
 
-var errPending = errors.New("no answer yet")
+var errPending = errors.New("no response yet")
 
-// propose returns the outcome, which is errPending until the replica answers.
+// propose returns the outcome, which is errPending until the replica responds.
 func (g *testGroup) propose(member *testMember, command string) *error {
 	outcome := new(errPending)
 	member.replica.Propose([]byte(command), func(result any, err error) {
@@ -191,7 +191,7 @@ func (g *testGroup) read(member *testMember) *error {
 
 func (g *testGroup) awaitOutcome(outcome *error) error {
 	g.t.Helper()
-	g.waitUntil(10*time.Second, "the request is answered", func() bool { return !errors.Is(*outcome, errPending) })
+	g.waitUntil(10*time.Second, "the request is completed", func() bool { return !errors.Is(*outcome, errPending) })
 	return *outcome
 }
 
@@ -208,7 +208,7 @@ func (g *testGroup) commit(commandCount int) {
 	}
 }
 
-// checkConvergence waits until all running replicas are ready and equal, and checks that they hold
+// checkConvergence waits until all running replicas are ready and equal, and checks that they store
 // every acknowledged command in order.
 func (g *testGroup) checkConvergence() {
 	g.t.Helper()

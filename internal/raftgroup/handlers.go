@@ -38,19 +38,19 @@ func (r *Replica) handleFence(request *fenceRequest, reply func(*report, error))
 	})
 }
 
-// dispatch calls either handle or refuse, on the loop.
-func (r *Replica) dispatch(source address, handle func(*session), refuse func(error)) {
+// dispatch calls either handle or reject, on the loop.
+func (r *Replica) dispatch(source address, handle func(*session), reject func(error)) {
 	r.config.Loop.Post(func() {
 		if err := r.peers.checkAddress(source); err != nil {
-			refuse(err)
+			reject(err)
 		} else if s := r.session; s == nil || !s.opened {
-			refuse(storage.ErrNotOpen)
+			reject(storage.ErrNotOpen)
 		} else {
 			if source.Membership != nil && *source.Membership != s.hardState.Membership {
 				s.run(func() { s.voters.adoptMembership(*source.Membership) })
 			}
 			if s.detached {
-				refuse(storage.ErrNotOpen)
+				reject(storage.ErrNotOpen)
 			}
 			s.run(func() { handle(s) })
 		}

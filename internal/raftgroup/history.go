@@ -20,7 +20,7 @@ const (
 var errOtherHistory = errors.New("the local data belongs to another history of the group")
 
 // lineage lists the starts of the latest histories of a log, oldest first. A history starts whenever the group may have
-// lost committed entries: at an override, when a replica joins while no majority is at its floor, and when one lowers its floor.
+// lost committed entries: at an override, when a replica joins while no majority is at its minimum position, and when one lowers its minimum position.
 // A lineage is never modified in place.
 type lineage = []historyStart
 
@@ -54,7 +54,7 @@ func (r *Replica) GetAppliedPosition() (term, index uint64) {
 	return r.session.applied.Position.Term, r.session.applied.Position.Index
 }
 
-// IsMissingEntry reports whether the applied state lacks an entry that any history of the group has committed.
+// IsMissingEntry reports whether the applied state is missing an entry that any history of the group has committed.
 func (r *Replica) IsMissingEntry(term, index uint64) bool {
 	appliedTerm, appliedIndex := r.GetAppliedPosition()
 	return r.session == nil || term > appliedTerm || index > appliedIndex || excludesPosition(r.session.applied.Lineage, wal.Position{Term: term, Index: index})
@@ -104,14 +104,14 @@ func extendLineage(starts lineage, previous wal.Position, term uint64) lineage {
 	return append(starts, historyStart{Term: term, Previous: previous})
 }
 
-// excludesPosition reports whether starts proves that its log lacks the entry at p, and always will.
+// excludesPosition reports whether starts proves that its log is missing the entry at p, and always will.
 func excludesPosition(starts lineage, p wal.Position) bool {
 	return slices.ContainsFunc(starts, func(start historyStart) bool {
 		return p.Term < start.Term && (p.Term > start.Previous.Term || p.Index > start.Previous.Index)
 	})
 }
 
-// supersedes reports whether r has committed a history that lacks committed entries of other. The commit index is
+// supersedes reports whether r has committed a history that is missing committed entries of other. The commit index is
 // not stored, so all entries of a replica that has missed an override count as committed.
 func (r *report) supersedes(other *report) bool {
 	return excludesPosition(r.Applied.Lineage, other.Applied.Position) ||

@@ -197,7 +197,7 @@ func TestSnapshotOfALostHistoryIsNotInstalled(t *testing.T) {
 	g.checkConvergence()
 	leader, followers := g.splitRoles()
 	survivor, nextLeader := followers[0], followers[1]
-	survivor.replica.SetUnfit(leadership.CauseClock, "another replica must lead")
+	survivor.replica.SetIneligible(leadership.CauseClock, "another replica must lead")
 	g.Run(time.Second)
 	g.Isolate(survivor.Name)
 	g.Isolate(nextLeader.Name)
@@ -219,7 +219,7 @@ func TestSnapshotOfALostHistoryIsNotInstalled(t *testing.T) {
 	}
 	requireErrorIs(t, g.requestOverride(leader), nil)
 	if g.RunUntil(10*time.Second, func() bool { return session.tail.last.Index >= lostIndex }) {
-		t.Fatalf("the survivor has acknowledged index %d, which the leader lacks", lostIndex)
+		t.Fatalf("the survivor has acknowledged index %d, which the leader is missing", lostIndex)
 	}
 	g.acknowledged = g.acknowledged[:2]
 	g.checkConvergence()
@@ -283,7 +283,7 @@ func TestOverrideKeepsIncompleteBackup(t *testing.T) {
 	g.startFromBackup(restored.Disk.Clone())
 	for range 2 { // While the disk is being opened, and after the halt.
 		if err := g.requestOverride(restored); err == nil {
-			t.Fatalf("the override returned %v, expected a refusal", err)
+			t.Fatalf("the override returned %v, expected a rejection", err)
 		}
 	}
 	g.members[1].Start()

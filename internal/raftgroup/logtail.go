@@ -68,7 +68,7 @@ func (t *logTail) findTerm(index uint64) uint64 {
 	return term
 }
 
-// admitLineage keeps the replica from voting for, or acknowledging, a log that lacks entries which it has committed.
+// admitLineage keeps the replica from voting for, or acknowledging, a log that is missing entries which it has committed.
 // Raft assumes that there is no such log, and acknowledges its commit index without comparing terms.
 func (t *logTail) admitLineage(m *raftpb.Message, sender *envelope) bool {
 	s := t.session

@@ -7,7 +7,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/leadership"
 )
 
-// measurements are the parts of a replica's fitness that it determines itself, once per tick.
+// measurements are the parts of a replica's eligibility that it determines itself, once per tick.
 type measurements struct {
 	session *session
 
@@ -36,7 +36,7 @@ func (m *measurements) tick() {
 		}
 		m.appliedIndex, m.progressTime = index, now
 	}
-	needsFollowers := s.voters.getCount() > 3 // Otherwise the leader's vote suffices for a handover.
+	needsFollowers := s.voters.getCount() > 3 // Otherwise the leader's vote suffices for a leadership transfer.
 	needsLatency := s.replica.probes.isBusy() || s.writes.getWriteAge() > ProbeInterval
 	if (needsFollowers || needsLatency) && now-m.probeTime >= s.replica.GetProbeInterval() {
 		m.probeTime = now

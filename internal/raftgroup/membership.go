@@ -18,7 +18,7 @@ import (
 //
 // A replica uses the newest applied membership that it has heard of, wherever its own log ends. Every request and report
 // carries that membership, and the receiver stores it ahead of the entries that came with it. A leader proposes a membership
-// only after it has applied the previous one, so a replica whose log holds an entry knows every earlier membership but one.
+// only after it has applied the previous one, so a replica whose log contains an entry knows every earlier membership but one.
 // Raft's safety argument needs that, and this package stores no commit index from which it would follow.
 // docs/design/replication.md#changes-of-the-voters has the argument for the restart rule.
 
@@ -68,7 +68,7 @@ func (v *voterSet) isVoter(id uint64) bool { return id <= uint64(v.getCount()) }
 
 func (v *voterSet) isMajority(voterCount int) bool { return voterCount > v.getCount()/2 }
 
-// listVotingPeers omits the voters that the configuration lacks.
+// listVotingPeers omits the voters that the configuration is missing.
 func (v *voterSet) listVotingPeers() []uint64 {
 	s := v.session
 	count, _ := slices.BinarySearch(s.replica.peers.ids, uint64(v.getCount()+1))
@@ -151,14 +151,14 @@ func (v *voterSet) makeConfState() *raftpb.ConfState {
 	return raftpb.EnsureConfState(state)
 }
 
-// admitFromSender refuses a removed replica as a candidate or a leader. The restart rule does not ask such a
+// admitFromSender rejects a removed replica as a candidate or a leader. The restart rule does not ask such a
 // replica for its term and log, so it must not complete a quorum with what a restarted one has forgotten.
 func (v *voterSet) admitFromSender(m *raftpb.Message) bool {
 	return raft.IsResponseMsg(m.GetType()) || v.isVoter(m.GetFrom())
 }
 
 // overrideVoters changes the voters, from term on, if the surviving disks know only a membership that cannot continue:
-// the configuration lacks one of its voters, or a replica without a vote has the newest log.
+// the configuration is missing one of its voters, or a replica without a vote has the newest log.
 func (rule *restartRule) overrideVoters(term uint64) (isChanged bool) {
 	s := rule.session
 	newestID, newest := s.config.ID, s.tail.last

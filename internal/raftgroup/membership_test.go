@@ -208,7 +208,7 @@ func TestOverrideContinuesFromABackupWithOtherVoters(t *testing.T) {
 			g.members[test.backupIndex].Disk = backup
 			g.distributeFile(test.after)
 			g.checkNoLeaderAmong(g.members[:test.after.listedCount]...)
-			g.members[test.backupIndex].replica.OverrideFloor()
+			g.members[test.backupIndex].replica.OverrideRestartRule()
 			g.waitForVoters(test.after.voterCount)
 			g.checkConvergence()
 		})

@@ -66,7 +66,7 @@ type peerStatus struct {
 	TargetCount int
 }
 
-// message holds the fields of raftpb.Message that a group with static membership uses.
+// message contains the fields of raftpb.Message that a group uses. Raft's own entries for membership changes are never sent.
 type message struct {
 	Type       int32
 	Term       uint64
@@ -84,11 +84,11 @@ type wireEntry struct {
 	Data []byte `msg:",zerocopy"`
 }
 
-// report is a replica's answer to one that restarted.
+// report is a replica's response to one that restarted.
 type report struct {
 	Term uint64
 	Last wal.Position
-	// Incomplete means that the replica's data was lost or damaged, and that it has not caught up since.
+	// Incomplete means that the replica's data was lost or corrupted, and that it has not caught up since.
 	Incomplete bool
 	// Waiting means that the replica has not joined the group.
 	Waiting bool
@@ -96,11 +96,11 @@ type report struct {
 	KnownOverride   uint64
 	PendingOverride uint64
 	Applied         appliedRecord
-	// LogOnly means that the state database is damaged. Applied then has only the position before the log.
+	// LogOnly means that the state database is corrupt. Applied then has only the position before the log.
 	LogOnly bool
 	// Lineage is that of the log up to Last.
 	Lineage []historyStart
-	// IsBelowMinimumPosition means that the replica may still lack entries that it acknowledged before its start.
+	// IsBelowMinimumPosition means that the replica may still be missing entries that it acknowledged before its start.
 	IsBelowMinimumPosition bool
 	// ReleasedIndex is the last entry that the replica has applied, or that a suspension in its log may have released.
 	ReleasedIndex uint64
@@ -118,7 +118,7 @@ type discardRequest struct {
 	LastIndex uint64
 }
 
-// chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.
+// chunkRequest asks for a part of a snapshot. Repeating it gives the same response.
 type chunkRequest struct {
 	Address address
 	// DownloadID is chosen at random for each transfer.
@@ -174,7 +174,7 @@ type archiveRecord struct {
 	Generation uint64
 	// IsActive means that entries are applied only once the archive has them. Otherwise a suspension is open.
 	IsActive bool
-	// KeepsPrevious means that an earlier generation may have entries that this one lacks.
+	// KeepsPrevious means that an earlier generation may have entries that this one is missing.
 	KeepsPrevious bool
 	// UnconfirmedHistory is the last history that began during a suspension, or in which a generation began.
 	UnconfirmedHistory uint64

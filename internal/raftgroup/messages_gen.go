@@ -4,7 +4,6 @@ package raftgroup
 
 import (
 	"github.com/tinylib/msgp/msgp"
-
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 

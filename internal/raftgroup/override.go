@@ -32,7 +32,7 @@ func (o *overrideRequest) finish(err error) {
 	}
 }
 
-// RequestOverride is OverrideFloor with a result. It calls done on the loop, once the override is durable or has failed.
+// RequestOverride is OverrideRestartRule with a result. It calls done on the loop, once the override is durable or has failed.
 func (r *Replica) RequestOverride(done func(error)) {
 	switch {
 	case r.override.done != nil:
@@ -65,8 +65,8 @@ func (r *Replica) ConfirmServing(finish func(isServing bool)) {
 	case s.serving:
 		r.Read(func(err error) { finish(err == nil) })
 	default:
-		r.peers.callAll(methodRejoin, func(answers map[uint64]*report) {
-			finish(answers[s.leaderID] != nil && s.transport.links[s.leaderID].ready)
+		r.peers.callAll(methodRejoin, func(responses map[uint64]*report) {
+			finish(responses[s.leaderID] != nil && s.transport.links[s.leaderID].ready)
 		})
 	}
 }
@@ -107,7 +107,7 @@ func (rule *restartRule) makeOverrideNumber() uint64 {
 
 // adoptOverride records an override durably, before any later vote or acknowledgment is sent.
 // Every message carries the number, so a leader that depends on the overridden replica, directly
-// or not, learns it and commits an wal.EntryOverride before it serves.
+// or not, learns it and commits a wal.EntryOverride before it serves.
 func (rule *restartRule) adoptOverride(number uint64) {
 	s := rule.session
 	if number > s.hardState.Override {

@@ -12,14 +12,14 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
-// CheckBeforeOverride returns an error if the replica's data is damaged, because an override may make it the only copy.
+// CheckBeforeOverride returns an error if the replica's data is corrupt, because an override may make it the only copy.
 // It reads the whole state database, so the loop must not call it. What a start has discarded is reported once after each start.
 func (r *Replica) CheckBeforeOverride() error {
 	for r.Status().Reason == reasonOpening {
 		time.Sleep(tickInterval)
 	}
-	if damage := r.discardedCorruption.Swap(nil); damage != nil {
-		return fmt.Errorf("the replica has started without damaged data (%w); unpack a complete backup, or repeat the command to continue without that data", *damage)
+	if corruption := r.discardedCorruption.Swap(nil); corruption != nil {
+		return fmt.Errorf("the replica has started without corrupt data (%w); unpack a complete backup, or repeat the command to continue without that data", *corruption)
 	}
 	state := r.ShareState()
 	err := state.Read(func(pebble.Reader) error {

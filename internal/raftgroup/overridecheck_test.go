@@ -19,7 +19,7 @@ func startCopyFromSurvivor(t *testing.T, overriddenIndexes ...int) *testGroup {
 	g.members[2].Start()
 	g.checkWaitsForOperator(g.members[1])
 	for _, index := range overriddenIndexes {
-		g.members[index].replica.OverrideFloor()
+		g.members[index].replica.OverrideRestartRule()
 	}
 	g.waitUntil(30*time.Second, "a replica copies the snapshot", func() bool {
 		return slices.ContainsFunc(g.members, func(member *testMember) bool {
@@ -51,7 +51,7 @@ func TestOverrideDoesNotGiveUpAReplicaThatFindsCorruptionLater(t *testing.T) {
 }
 
 func TestCorruptBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
-	for name, damage := range map[string]func(*testGroup, *testMember){
+	for name, corrupt := range map[string]func(*testGroup, *testMember){
 		"none": func(*testGroup, *testMember) {},
 		"record": func(_ *testGroup, member *testMember) {
 			member.Disk.FlipBit(slices.Max(listFilesWith(member, "/log/")), 8*wal.RecordPrefixBytes)
@@ -67,7 +67,7 @@ func TestCorruptBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 			g.commit(5)
 			restored := g.members[0]
 			g.cloneFlushedDisk(restored)
-			damage(g, restored)
+			corrupt(g, restored)
 			g.startFromBackup(restored.Disk)
 			g.Run(time.Second)
 			if err := restored.replica.CheckBeforeOverride(); (err == nil) != (name == "none") {
@@ -75,7 +75,7 @@ func TestCorruptBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 			}
 			requireErrorIs(t, restored.replica.CheckBeforeOverride(), nil)
 			if corruptTables(restored); restored.replica.CheckBeforeOverride() == nil {
-				t.Error("the check passed with damaged tables")
+				t.Error("the check passed with corrupt tables")
 			}
 		})
 	}
@@ -89,11 +89,11 @@ func TestSecondStartRemembersTheCorruptionOfABackup(t *testing.T) {
 	restored.Disk.FlipBit(slices.Max(listFilesWith(restored, "/log/")), 8*wal.RecordPrefixBytes)
 	g.startFromBackup(restored.Disk)
 	if g.Run(time.Second); restored.replica.discardedCorruption.Load() == nil {
-		t.Fatal("the first start has found no damage")
+		t.Fatal("the first start has found no corruption")
 	}
 	restored.restartWithDisk(restored.Disk)
 	g.Run(time.Second)
 	if restored.replica.CheckBeforeOverride() == nil {
-		t.Error("the damaged backup passes the check")
+		t.Error("the corrupt backup passes the check")
 	}
 }

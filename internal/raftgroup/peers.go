@@ -46,19 +46,19 @@ func (p *peerSet) checkAddress(a address) error {
 	return nil
 }
 
-// callAll calls method on all other replicas, and then done with the successful answers by ID.
+// callAll calls method on all other replicas, and then done with the successful responses by ID.
 func (p *peerSet) callAll(method *rpc.Method[address, report], done func(map[uint64]*report)) {
-	answers, awaitedCount := make(map[uint64]*report), len(p.ids)+1
+	responses, awaitedCount := make(map[uint64]*report), len(p.ids)+1
 	countResponse := func() {
 		if awaitedCount--; awaitedCount == 0 {
-			done(answers)
+			done(responses)
 		}
 	}
 	for _, id := range p.ids {
-		method.Go(p.config.Peers[id], new(p.makeAddress(id)), callTimeout, func(answer *report, err error) {
+		method.Go(p.config.Peers[id], new(p.makeAddress(id)), callTimeout, func(response *report, err error) {
 			p.config.Loop.Post(func() {
 				if err == nil {
-					answers[id] = answer
+					responses[id] = response
 				}
 				countResponse()
 			})

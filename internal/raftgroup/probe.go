@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// ProbeInterval paces the probes from which replicas derive their fitness, while their group is busy
+	// ProbeInterval paces the probes from which replicas derive their eligibility, while their group is busy
 	// or a probe has failed. idleProbeInterval applies otherwise.
 	ProbeInterval     = 500 * time.Millisecond
 	idleProbeInterval = 3 * time.Second
@@ -68,7 +68,7 @@ func (p *probeServer) countClients(now time.Duration) int {
 	return len(p.clientDeadlines)
 }
 
-// Prober shows replicas that a client node reaches them, so that a leader hands over to a follower that
+// Prober shows replicas that a client node reaches them, so that a leader transfers leadership to a follower that
 // more clients reach. Its fields belong to the loop.
 type Prober struct {
 	Loop eventloop.Loop
@@ -132,7 +132,7 @@ func (p *Prober) startRound() {
 	}
 }
 
-// probeDependency keeps the replica unfit while it reaches no leader among Config.ListDependency.
+// probeDependency keeps the replica ineligible while it reaches no leader among Config.ListDependency.
 func (r *Replica) probeDependency() {
 	prober := &Prober{
 		Loop: r.config.Loop, Client: fmt.Sprint(r.config.Group, "/", r.config.ID), ListReplicas: r.config.ListDependency, countGroups: r.config.CountDependencies,

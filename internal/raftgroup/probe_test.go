@@ -100,7 +100,7 @@ func (g *testGroup) removeFaults() {
 	}
 }
 
-func TestLeaderHandsOverOnceToFitterFollower(t *testing.T) {
+func TestLeaderTransfersOnceToAMoreEligibleFollower(t *testing.T) {
 	faults := map[string]func(probedGroup, *testMember){
 		"no dependency": func(g probedGroup, m *testMember) { g.cutLink(m.Name, dependencyName) },
 		"no clients": func(g probedGroup, m *testMember) {
@@ -135,7 +135,7 @@ func TestLeaderHandsOverOnceToFitterFollower(t *testing.T) {
 	}
 }
 
-func TestLeaderStaysIfNoFollowerIsFitter(t *testing.T) {
+func TestLeaderStaysIfNoFollowerIsMoreEligible(t *testing.T) {
 	faults := map[string]func(probedGroup){
 		"dead dependency": func(g probedGroup) { g.Isolate(dependencyName) },
 		"dead client":     func(g probedGroup) { g.Isolate(g.clients[0].Name) },
@@ -163,7 +163,7 @@ func TestLeaderStaysIfNoFollowerIsFitter(t *testing.T) {
 	}
 }
 
-func TestIdleLeaderHandsOverOnlyToFitterFollower(t *testing.T) {
+func TestIdleLeaderTransfersOnlyToAMoreEligibleFollower(t *testing.T) {
 	g := startProbedGroup(t, 3)
 	preferred := g.members[0]
 	term := preferred.replica.Status().Term
@@ -176,10 +176,10 @@ func TestIdleLeaderHandsOverOnlyToFitterFollower(t *testing.T) {
 	}
 	g.requireLeader(preferred, term)
 	g.cutLink(preferred.Name, g.clients[0].Name)
-	g.waitUntil(10*time.Second, "the leader hands over", func() bool { return !preferred.list.leader })
+	g.waitUntil(10*time.Second, "the leader transfers leadership", func() bool { return !preferred.list.leader })
 }
 
-func TestSlowLeaderTransfersLeadershipSoonAfterHandoversForReachability(t *testing.T) {
+func TestSlowLeaderTransfersSoonAfterTransfersForReachability(t *testing.T) {
 	g := startProbedGroup(t, 3)
 	for range 2 {
 		leader, _ := g.splitRoles()
@@ -197,7 +197,7 @@ func TestSlowLeaderTransfersLeadershipSoonAfterHandoversForReachability(t *testi
 }
 
 // An overloaded group is the case in which the leader is the slowest replica because it leads.
-func TestHandoversBackOffIfEveryLeaderIsSlow(t *testing.T) {
+func TestTransfersBackOffIfEveryLeaderIsSlow(t *testing.T) {
 	g := startProbedGroup(t, 3)
 	var slowDownLeader func()
 	slowDownLeader = func() {

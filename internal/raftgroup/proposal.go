@@ -16,7 +16,7 @@ const (
 	MaxCommandBytes = 8 << 20
 	// An entry is proposed without further linger when it reaches fullEntryBytes.
 	fullEntryBytes = 512 << 10
-	// Propose and Read fail with rpc.ErrOverloaded while this much is unanswered.
+	// Propose and Read fail with rpc.ErrOverloaded while this much is pending.
 	maxPendingBytes = 64 << 20
 	maxPendingCount = 1 << 17
 	// After a batch of n requests, the next one waits n times lingerPerRequest, up to MaxLinger.
@@ -26,7 +26,7 @@ const (
 	minSeparateReads = 64
 )
 
-// pendingEntry holds the callers that wait for one log index to be applied.
+// pendingEntry contains the callers that wait for one log index to be applied.
 type pendingEntry struct {
 	index     uint64
 	byteCount int
@@ -37,7 +37,7 @@ type pendingEntry struct {
 	archiveCall uint64
 }
 
-// proposalQueue holds the unanswered requests of the current leader term, each list in order.
+// proposalQueue contains the pending requests of the current leader term, each list in order.
 type proposalQueue struct {
 	session *session
 
@@ -80,7 +80,7 @@ func (queue *proposalQueue) enqueueCommand(command []byte, done func(any, error)
 	queue.pendingBytes += len(command)
 	if len(queue.data) >= fullEntryBytes {
 		queue.flushRequests()
-		queue.session.post(func() {}) // Hands the entry to the log and the followers.
+		queue.session.post(func() {}) // Passes the entry to the log and the followers.
 	}
 	return nil
 }
@@ -197,7 +197,7 @@ func (queue *proposalQueue) completeReads() {
 	}
 }
 
-// completePending answers the requests that waited for the entry just applied.
+// completePending completes the requests that waited for the entry just applied.
 func (queue *proposalQueue) completePending(results []any) {
 	if len(queue.proposed) > 0 && queue.proposed[0].index == queue.session.applied.Position.Index {
 		queue.completeRequests(popPending(&queue.proposed), results)
@@ -239,7 +239,7 @@ func (queue *proposalQueue) failPending() {
 	queue.failRequests(&ended.open, queue.session.makeNotLeaderError())
 }
 
-// failRequests answers commands with commandError. A read had no effect and belongs to the leader.
+// failRequests fails commands with commandError. A read had no effect and belongs to the leader.
 func (queue *proposalQueue) failRequests(pending *pendingEntry, commandError error) {
 	if pending.countRequests() == 0 {
 		return

@@ -31,7 +31,7 @@ func (s *session) startNode() {
 	}
 	s.node = node
 	s.raiseTerm(s.restart.minimumTerm)
-	s.restart.checkFloor()
+	s.restart.checkCaughtUp()
 	s.election.resetTimer(preVoteTicks)
 	s.replay.observeJoin()
 }

@@ -160,14 +160,14 @@ func (rec *recovery) awaitHealthyGroup(unusable *unusableDisk) {
 		rec.awaitYieldingPeers(unusable)
 		return
 	}
-	r.peers.callAll(methodRejoin, func(answers map[uint64]*report) {
+	r.peers.callAll(methodRejoin, func(responses map[uint64]*report) {
 		mayBeOnlyCopy := errors.Is(rec.haltCause, errOtherHistory)
-		for _, answer := range answers {
-			mayBeOnlyCopy = mayBeOnlyCopy || answer.KnownOverride > unusable.lossReport.KnownOverride
+		for _, response := range responses {
+			mayBeOnlyCopy = mayBeOnlyCopy || response.KnownOverride > unusable.lossReport.KnownOverride
 		}
 		switch {
 		case rec.unusable != unusable:
-		case len(answers) == 0:
+		case len(responses) == 0:
 			rec.handleUnhealthyGroup(unusable)
 		case mayBeOnlyCopy:
 			rec.haltedReport = &unusable.lossReport
@@ -235,7 +235,7 @@ func (rec *recovery) retryUnreadableDisk() {
 	}
 }
 
-// end stops awaitHealthyGroup, closes the session of a damaged state if there is one, and calls next.
+// end stops awaitHealthyGroup, closes the session of a corrupt state if there is one, and calls next.
 func (rec *recovery) end(next func()) {
 	r := rec.replica
 	s := r.session

@@ -94,15 +94,15 @@ func TestFlippedBitInAnyFileIsRepaired(t *testing.T) {
 	backup := member.Disk.Clone()
 	for _, name := range backup.ListFiles() {
 		for range 4 {
-			damaged := backup.Clone()
-			damaged.FlipBit(name, g.Random.Int())
-			member.restartWithDisk(damaged)
+			corrupt := backup.Clone()
+			corrupt.FlipBit(name, g.Random.Int())
+			member.restartWithDisk(corrupt)
 			g.checkConvergence()
 		}
 	}
 }
 
-// The new log starts at segment 1. A damaged file with a higher number must not pass for its successor.
+// The new log starts at segment 1. A corrupt file with a higher number must not pass for its successor.
 func TestEntriesAfterTheLossOfTheOnlySegmentAreKept(t *testing.T) {
 	g := startTestGroup(t, 3)
 	member := g.members[0]

@@ -11,8 +11,8 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
-// releaser holds committed entries back until they may be applied. Replies and signatures come from
-// applied state, so this is what keeps the group from revealing anything that its archive lacks.
+// releaser delays committed entries until they may be applied. Replies and signatures come from
+// applied state, so this is what keeps the group from revealing anything that its archive is missing.
 //
 // An entry is released once it is committed and either
 //
@@ -176,7 +176,7 @@ const (
 	relationContained logRelation = iota
 	// relationCompacted is an entry before the log that the lineage does not exclude.
 	relationCompacted
-	// relationMissing is an entry that the log lacks, but that the applied state does not rule out.
+	// relationMissing is an entry that the log is missing, but that the applied state does not rule out.
 	relationMissing
 	// relationConflicting is an entry that can never be part of the applied state's history.
 	relationConflicting

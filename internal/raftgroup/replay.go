@@ -20,7 +20,7 @@ import (
 const (
 	// replayIntervalTicks paces the comparisons of a replica without a leader.
 	replayIntervalTicks = 30
-	// A group that holds data starts without its archive after this long. It may only be starting too.
+	// A group that stores data starts without its archive after this long. It may only be starting too.
 	archiveStartTicks = 50
 	// A leader repeats a replay that has failed at the same head only after replayProblemLifetime.
 	replayProblemLifetime = 30 * time.Second
@@ -29,14 +29,14 @@ const (
 	replayReadTimeout     = time.Minute
 )
 
-// replayer brings a replica up to the head of the archive. The archive holds only committed entries, so a
+// replayer brings a replica up to the head of the archive. The archive contains only committed entries, so a
 // replica may adopt them at any time, without a leader, in place of any others. It does so
 //
 //   - before it joins, unless a running majority vouches for the group's state,
-//   - as a leader whose log lacks the head, and as a follower whose log differs from a released one, and
+//   - as a leader whose log is missing the head, and as a follower whose log differs from a released one, and
 //   - whenever it has had no leader for a while, because the entries of a lost history may keep it from following one.
 //
-// Its Raft node is stopped meanwhile. The term, the vote and the floor stay.
+// Its Raft node is stopped meanwhile. The term, the vote and the minimum position stay.
 type replayer struct {
 	session *session
 
@@ -61,7 +61,7 @@ type replayRun struct {
 
 type replayResult struct {
 	head walarchive.Head
-	// problem, unless it is "", says why the replica lacks entries of the archive.
+	// problem, unless it is "", says why the replica is missing entries of the archive.
 	problem string
 	time    time.Duration
 }
@@ -111,7 +111,7 @@ func (p *replayer) requestReplay(cause string) {
 	}
 }
 
-// hasConsultedArchive reports whether the restart rule may take a floor although no running majority vouches for it.
+// hasConsultedArchive reports whether the restart rule may take a minimum position although no running majority vouches for it.
 func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
 	s := p.session
 	// An override on another replica has replayed what it could, and has given up the rest.
@@ -180,7 +180,7 @@ func (p *replayer) compareWithArchive() {
 			return
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
-		switch isJoining := s.restart.hasFloor && s.node == nil; {
+		switch isJoining := s.restart.hasMinimumPosition && s.node == nil; {
 		case isJoining || s.downloads.current != nil && (!s.downloads.current.complete || s.downloads.current.accepted) || s.leaderID != raft.None && !p.isRollback:
 		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:
 			p.recordReplayResult(head, "the archive has a history that an operator has given up")
@@ -264,7 +264,7 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 		p.waitTicks = archiveRetryTicks
 	}
 	s.restart.discardRound()
-	if !s.restart.hasFloor {
+	if !s.restart.hasMinimumPosition {
 		return
 	}
 	if p.isRollback {
@@ -297,7 +297,7 @@ func (p *replayer) makeConflictError(head walarchive.Head) error {
 	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, p.session.applied.Position, wal.Position{Term: head.Last.Term, Index: head.Last.Index})
 }
 
-// resolveArchiveConflict handles applied entries that the archive's history lacks.
+// resolveArchiveConflict handles applied entries that the archive's history is missing.
 func (p *replayer) resolveArchiveConflict(run *replayRun) {
 	if !p.isSupersededBy(run.generation) && !p.isUncheckedBeyond(run.head) {
 		p.finishReplay(run, p.makeConflictError(run.head))

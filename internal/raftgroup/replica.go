@@ -23,7 +23,7 @@ const reasonOpening = "opening storage"
 
 // Status describes a replica.
 type Status struct {
-	// Ready means that the replica is at its floor and has applied an entry of the current leader.
+	// Ready means that the replica is at its minimum position and has applied an entry of the current leader.
 	Ready bool
 	// Leader means that the replica accepts Propose and Read.
 	Leader bool
@@ -40,7 +40,7 @@ type Status struct {
 	Voters  VoterStatus
 }
 
-// Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be called from any
+// Replica is one member of a group. Status, SetIneligible, GetProbeInterval, ShareState and Close may be called from any
 // goroutine, and all other methods only on the loop. It owns the state that outlives a session.
 type Replica struct {
 	config  Config
@@ -59,7 +59,7 @@ type Replica struct {
 	ineligibility causeSet
 
 	sharedState atomic.Pointer[stateStore] // the latest that was open
-	// discardedCorruption describes damaged data without which the replica has started, until it is ready.
+	// discardedCorruption describes corrupt data without which the replica has started, until it is ready.
 	discardedCorruption atomic.Pointer[error]
 
 	statusMutex sync.Mutex
@@ -187,10 +187,10 @@ func (r *Replica) TransferLeadership() {
 	}
 }
 
-// OverrideFloor is the operator's statement that the replicas that do not answer, and the data of empty
+// OverrideRestartRule is the operator's statement that the replicas that do not respond, and the data of empty
 // ones, are lost. The replica stops waiting for them and starts a new history. Commands that only they
-// hold are lost; see OverrideObserver. A replica with damaged data refuses.
-func (r *Replica) OverrideFloor() {
+// store are lost; see OverrideObserver. A replica with corrupt data rejects the override.
+func (r *Replica) OverrideRestartRule() {
 	r.RequestOverride(func(err error) {
 		if err != nil {
 			r.config.Logger.Error("the override failed", "error", err)

@@ -57,7 +57,7 @@ func TestFailoverTakesAboutOneSecond(t *testing.T) {
 	}
 }
 
-// Replicas that resume together tick together, and draw the same jitter in a quarter of the elections.
+// Replicas that resume together tick together, and sample the same jitter in a quarter of the elections.
 func TestSimultaneousCandidatesDoNotSplitTheVote(t *testing.T) {
 	g := startTestGroup(t, 3)
 	for range 40 {

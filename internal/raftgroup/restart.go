@@ -13,47 +13,47 @@ import (
 // and acknowledgments (I7):
 //
 //  1. It processes no Raft message until all other voters have reported their logs, or a leader
-//     has committed a fresh entry without it. The highest position is its floor.
+//     has committed a fresh entry without it. The highest position is its minimum position.
 //  2. It joins in a term above every reported one, which voids its old votes and the leader's
 //     record of its log.
-//  3. Until its log reaches the floor, it neither campaigns nor votes for a candidate below it.
+//  3. Until its log reaches the minimum position, it neither campaigns nor votes for a candidate below it.
 //
 // In a group of 5, step 1 may do without one replica, because each quorum has a member among the other three. That replica may
-// still hold a vote or an acknowledgment from before the restart, so those three must first have left its term; see fencePeers.
+// still have a vote or an acknowledgment from before the restart, so those three must first have left its term; see fencePeers.
 //
 // If no running majority vouches for the reports, the replica replays the archive first.
 //
-// A disk of another history gives no floor, and nor do the reports of a group that has lost a majority; see describeLoss.
+// A disk of another history gives no minimum position, and nor do the reports of a group that has lost a majority; see describeLoss.
 type restartRule struct {
 	session *session
 
-	// queries holds the current round. Each round starts after the session did, so its reports
+	// queries contains the current round. Each round starts after the session did, so its reports
 	// cover everything that the replica acknowledged before.
 	queries map[uint64]*peerQuery
-	// unresponsiveIDs are the replicas that did not answer the last round that gave no floor.
-	unresponsiveIDs []uint64
-	hasFloor        bool
-	floor           wal.Position // only decreases
-	atFloor         bool         // only becomes true
+	// unresponsiveIDs are the replicas that did not respond in the last round that gave no minimum position.
+	unresponsiveIDs    []uint64
+	hasMinimumPosition bool
+	minimumPosition    wal.Position // only decreases
+	isCaughtUp         bool         // the log has reached minimumPosition; only becomes true
 	// fenceTerm, unless it is 0, is the term that each report of the current round follows.
 	fenceTerm uint64
 	// minimumTerm is the highest fenceTerm of any replica. It need not be durable, because the next session joins above it too.
 	minimumTerm uint64
 	ageTicks    int
-	// overridden makes a round complete without the peers that fail to answer.
+	// overridden makes a round complete without the peers that fail to respond.
 	overridden bool
-	// floorOverride is the latest override that was known when a round set or confirmed the floor.
-	floorOverride uint64
+	// confirmedOverride is the latest override that was known when a round set or confirmed the minimum position.
+	confirmedOverride uint64
 	// awaitsFirstJoin means that the group is new and that a replica has not joined it yet. No leader is elected meanwhile,
 	// because that replica's empty disk would count as a lost one.
 	awaitsFirstJoin bool
-	// suspectsLoss means that the last complete round gave no floor. lossReason says why, from the second such round.
+	// suspectsLoss means that the last complete round gave no minimum position. lossReason says why, from the second such round.
 	suspectsLoss bool
 	lossReason   string
 }
 
 const (
-	// A round does without a silent replica only after unresponsivePeerTicks, because that deposes a leader.
+	// A round does without an unresponsive replica only after unresponsivePeerTicks, because that deposes a leader.
 	unresponsivePeerTicks = 10
 	// maxUnseenTerms bounds how far the term of a candidate exceeds that of each replica whose pre-vote it has counted.
 	maxUnseenTerms = 2
@@ -68,16 +68,16 @@ type peerQuery struct {
 func (rule *restartRule) tick() {
 	s := rule.session
 	rule.ageTicks++
-	if rule.hasFloor == (s.node != nil) && s.replica.override.take() {
+	if rule.hasMinimumPosition == (s.node != nil) && s.replica.override.take() {
 		rule.overridden, rule.queries = true, nil
-		if rule.hasFloor {
+		if rule.hasMinimumPosition {
 			s.raiseTerm(s.makeHistoryTerm(s.hardState.Term))
 			s.restart.storeOverride()
 		} else {
 			s.replay.discardResult() // An earlier generation may be of use now.
 		}
 	}
-	if rule.atFloor {
+	if rule.isCaughtUp {
 		return
 	}
 	if rule.queries == nil {
@@ -91,7 +91,7 @@ func (rule *restartRule) tick() {
 		case query.inFlight:
 		case query.report == nil:
 			rule.queryPeer(id, query)
-		case !rule.hasFloor:
+		case !rule.hasMinimumPosition:
 			rule.requestRejoinEntry(id, query)
 		}
 	}
@@ -101,13 +101,13 @@ func (rule *restartRule) tick() {
 func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
 	s := rule.session
 	query.inFlight = true
-	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.peers.makeAddress(id), rule.fenceTerm}, callTimeout, func(answer *report, err error) {
+	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.peers.makeAddress(id), rule.fenceTerm}, callTimeout, func(response *report, err error) {
 		s.post(func() {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
 			}
-			if *query = (peerQuery{err: err, report: answer}); err == nil {
-				s.voters.adoptMembership(answer.Membership)
+			if *query = (peerQuery{err: err, report: response}); err == nil {
+				s.voters.adoptMembership(response.Membership)
 			}
 			rule.finishRound()
 		})
@@ -154,19 +154,19 @@ func (rule *restartRule) finishRound() {
 	}
 	unresponsiveCount := len(rule.listUnresponsivePeers())
 	if !rule.isRoundComplete(rule.listUnresponsivePeers()) {
-		if rule.ageTicks > unresponsivePeerTicks && !rule.hasFloor && !s.voters.isAtTarget() {
-			s.replay.hasConsultedArchive(new(rule.summarizeRound())) // The archive may have a membership that needs no silent replica.
+		if rule.ageTicks > unresponsivePeerTicks && !rule.hasMinimumPosition && !s.voters.isAtTarget() {
+			s.replay.hasConsultedArchive(new(rule.summarizeRound())) // The archive may have a membership that needs no unresponsive replica.
 		}
 		return
 	}
 	summary := rule.summarizeRound()
 	if summary.isLossNew && unresponsiveCount > 0 ||
-		!rule.hasFloor && !s.voters.isMajority(summary.atFloorCount) && !s.replay.hasConsultedArchive(&summary) ||
+		!rule.hasMinimumPosition && !s.voters.isMajority(summary.caughtUpCount) && !s.replay.hasConsultedArchive(&summary) ||
 		unresponsiveCount > 0 && !rule.overridden && !rule.fencePeers(&summary, unresponsiveCount) {
 		rule.repeatRound()
 		return
 	}
-	if rule.overridden && !rule.hasFloor && rule.overrideVoters(s.makeHistoryTerm(summary.highest.Term)) {
+	if rule.overridden && !rule.hasMinimumPosition && rule.overrideVoters(s.makeHistoryTerm(summary.highest.Term)) {
 		return
 	}
 	reason := rule.describeLoss(&summary)
@@ -174,8 +174,8 @@ func (rule *restartRule) finishRound() {
 	switch {
 	case reason == "":
 		rule.awaitsFirstJoin = !summary.hasEntries && !rule.overridden && summary.joinedCount < s.voters.getCount()
-		rule.setFloor(&summary.highest, !s.voters.isMajority(summary.atFloorCount))
-		rule.floorOverride = max(rule.floorOverride, rule.findLatestOverride(&summary.highest))
+		rule.setMinimumPosition(&summary.highest, !s.voters.isMajority(summary.caughtUpCount))
+		rule.confirmedOverride = max(rule.confirmedOverride, rule.findLatestOverride(&summary.highest))
 	case rule.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
 		s.replica.override.renew()
@@ -189,22 +189,22 @@ func (rule *restartRule) finishRound() {
 // discardRound drops the reports collected so far. The next tick starts another round.
 func (rule *restartRule) discardRound() { rule.queries = nil }
 
-// repeatRound discards the reports of a round that gave no floor. A leader may give one before the next round does.
+// repeatRound discards the reports of a round that gave no minimum position. A leader may give one before the next round does.
 func (rule *restartRule) repeatRound() {
 	for _, id := range rule.session.replica.peers.ids {
-		if query := rule.queries[id]; query.report != nil && !rule.hasFloor {
+		if query := rule.queries[id]; query.report != nil && !rule.hasMinimumPosition {
 			rule.requestRejoinEntry(id, query)
 		}
 	}
 	rule.queries, rule.unresponsiveIDs = nil, rule.listUnresponsivePeers()
 }
 
-// fencePeers reports whether a round without unresponsiveCount replicas gives a floor. The first such round only tells which
+// fencePeers reports whether a round without unresponsiveCount replicas gives a minimum position. The first such round only tells which
 // terms the replica may have voted or acknowledged in: each has a quorum of pre-votes, and so is at most maxUnseenTerms
-// above a reported one. The replicas that answer a later round have left those terms, so no quorum remains in them.
+// above a reported one. The replicas that respond to a later round have left those terms, so no quorum remains in them.
 func (rule *restartRule) fencePeers(summary *roundSummary, unresponsiveCount int) (isFenced bool) {
 	if !summary.hasEntries || rule.session.voters.isMajority(len(summary.lostIDs)+unresponsiveCount) && !rule.session.replay.isArchiveComplete(summary) ||
-		rule.hasFloor && summary.highest.Last.Compare(rule.floor) >= 0 {
+		rule.hasMinimumPosition && summary.highest.Last.Compare(rule.minimumPosition) >= 0 {
 		return false
 	}
 	if rule.fenceTerm != 0 {
@@ -221,51 +221,51 @@ func (rule *restartRule) raiseMinimumTerm(term uint64) {
 	rule.session.raiseTerm(term)
 }
 
-// requestRejoinEntry asks a peer that answers, in case it leads, to stand in for those that do not.
+// requestRejoinEntry asks a peer that responds, in case it leads, to stand in for those that do not.
 func (rule *restartRule) requestRejoinEntry(id uint64, query *peerQuery) {
 	s := rule.session
 	query.inFlight = true
-	methodRejoin.Go(s.config.Peers[id], new(s.replica.peers.makeAddress(id)), callTimeout, func(answer *report, err error) {
+	methodRejoin.Go(s.config.Peers[id], new(s.replica.peers.makeAddress(id)), callTimeout, func(response *report, err error) {
 		s.post(func() {
 			query.inFlight = false
 			// Once the replica has joined, its own acknowledgment may have committed the entry.
-			if err != nil || rule.hasFloor || s.replay.run != nil {
+			if err != nil || rule.hasMinimumPosition || s.replay.run != nil {
 				return
 			}
 			// A quorum follows this leader, so its history holds even if a wrong clock gave it the lower terms.
-			if own := s.makeReport(); answer.supersedes(own) || own.supersedes(answer) {
+			if own := s.makeReport(); response.supersedes(own) || own.supersedes(response) {
 				s.failWithOtherHistory()
 				return
 			}
-			s.voters.adoptMembership(answer.Membership)
-			rule.setFloor(answer, false)
+			s.voters.adoptMembership(response.Membership)
+			rule.setMinimumPosition(response, false)
 		})
 	})
 }
 
-// setFloor joins the group or lowers the floor. mayBeRestored means that no running majority vouches for the reports.
-func (rule *restartRule) setFloor(highest *report, mayBeRestored bool) {
+// setMinimumPosition joins the group or lowers the minimum position. mayBeRestored means that no running majority vouches for the reports.
+func (rule *restartRule) setMinimumPosition(highest *report, mayBeRestored bool) {
 	s := rule.session
 	rule.queries, rule.lossReason = nil, ""
-	if rule.hasFloor {
-		// The only holder of an uncommitted floor may have lost it since.
-		if s.node != nil && highest.Last.Compare(rule.floor) < 0 {
+	if rule.hasMinimumPosition {
+		// The only replica with an uncommitted minimum position may have lost it since.
+		if s.node != nil && highest.Last.Compare(rule.minimumPosition) < 0 {
 			if highest.PendingOverride != 0 {
 				s.raiseTerm(highest.Term)
 				s.restart.adoptOverride(highest.PendingOverride)
-			} else { // With more old disks than the fault model allows, the floor was committed.
+			} else { // With more old disks than the fault model allows, the minimum position was committed.
 				s.raiseTerm(s.makeHistoryTerm(max(s.hardState.Term, highest.Term)))
 			}
-			rule.floor = highest.Last
+			rule.minimumPosition = highest.Last
 		}
 		if s.node != nil {
-			rule.checkFloor()
+			rule.checkCaughtUp()
 		}
 		return
 	}
-	rule.hasFloor, rule.floor = true, highest.Last
+	rule.hasMinimumPosition, rule.minimumPosition = true, highest.Last
 	highest.Term = max(highest.Term, s.hardState.Membership.Position.Term) // That of an override is no replica's term yet.
-	s.hardState.Incomplete = s.makeReport().isEmpty() && s.tail.last.Compare(rule.floor) < 0
+	s.hardState.Incomplete = s.makeReport().isEmpty() && s.tail.last.Compare(rule.minimumPosition) < 0
 	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
 	if mayBeRestored || rule.overridden {
@@ -274,18 +274,18 @@ func (rule *restartRule) setFloor(highest *report, mayBeRestored bool) {
 	if rule.overridden {
 		s.restart.storeOverride()
 	}
-	s.config.Logger.Info("joining the group", "term", s.hardState.Term, "last", s.tail.last, "floor", rule.floor)
+	s.config.Logger.Info("joining the group", "term", s.hardState.Term, "last", s.tail.last, "minimum_position", rule.minimumPosition)
 	s.writes.storeHardState(s.startNode)
 }
 
-// checkFloor must follow the request that writes the last entry, so that no crash leaves a short log without Incomplete.
-func (rule *restartRule) checkFloor() {
+// checkCaughtUp must follow the request that writes the last entry, so that no crash leaves a short log without Incomplete.
+func (rule *restartRule) checkCaughtUp() {
 	s := rule.session
 	if rule.awaitsFirstJoin && s.tail.last.Term <= initialTerm {
 		return
 	}
-	if !rule.atFloor && s.tail.last.Compare(rule.floor) >= 0 {
-		rule.atFloor, rule.queries, rule.lossReason = true, nil, ""
+	if !rule.isCaughtUp && s.tail.last.Compare(rule.minimumPosition) >= 0 {
+		rule.isCaughtUp, rule.queries, rule.lossReason = true, nil, ""
 		if s.hardState.Incomplete {
 			s.hardState.Incomplete = false
 			s.writes.storeHardState(nil)
@@ -293,15 +293,15 @@ func (rule *restartRule) checkFloor() {
 	}
 }
 
-func (rule *restartRule) admitBelowFloor(m *raftpb.Message) bool {
-	if rule.atFloor {
+func (rule *restartRule) admitWhileCatchingUp(m *raftpb.Message) bool {
+	if rule.isCaughtUp {
 		return true
 	}
 	switch m.GetType() {
 	case raftpb.MsgTimeoutNow:
 		return false
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.floor) >= 0
+		return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.minimumPosition) >= 0
 	default:
 		return true
 	}
@@ -311,14 +311,14 @@ func (rule *restartRule) admitBelowFloor(m *raftpb.Message) bool {
 // have acknowledged them.
 func (s *session) makeReport() *report {
 	if s.applier.isRepairing && !s.replica.recovery.hasReplacedState {
-		// A damaged replica counts as an empty one. It can supply its log to nobody, and its repair
+		// A corrupt replica counts as an empty one. It can supply its log to nobody, and its repair
 		// may need a leader.
 		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true, Membership: s.hardState.Membership}
 	}
 	own := &report{
 		Term: s.hardState.Term, Last: s.tail.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.tail.lineage,
-		LogOnly: s.isLogOnly || s.applier.isRepairing, IsBelowMinimumPosition: !s.restart.atFloor, Membership: s.hardState.Membership,
+		LogOnly: s.isLogOnly || s.applier.isRepairing, IsBelowMinimumPosition: !s.restart.isCaughtUp, Membership: s.hardState.Membership,
 	}
 	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.GetLast().Index)
 	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)

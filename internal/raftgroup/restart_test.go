@@ -16,7 +16,7 @@ func (g *testGroup) checkNoLeaderAmong(members ...*testMember) {
 	if g.RunUntil(15*time.Second, func() bool {
 		return slices.ContainsFunc(members, func(member *testMember) bool { return member.list.leader })
 	}) {
-		g.t.Fatal("a replica that lacks a committed command became the leader")
+		g.t.Fatal("a replica that is missing a committed command became the leader")
 	}
 }
 
@@ -75,7 +75,7 @@ func TestAcknowledgmentDelayedPastRollbackIsHonored(t *testing.T) {
 	rolledBack.restartWithDisk(backup)
 	g.waitUntil(300*time.Millisecond, "only the leader has not reported", func() bool {
 		s := rolledBack.replica.session
-		return s != nil && (s.restart.hasFloor || len(s.restart.listUnresponsivePeers()) == 1)
+		return s != nil && (s.restart.hasMinimumPosition || len(s.restart.listUnresponsivePeers()) == 1)
 	})
 	g.Run(50 * time.Millisecond)
 	for _, deliver := range delayed {
@@ -116,9 +116,9 @@ func TestMinimumPositionIsLoweredWhenItsOnlyCopyLosesItsDisk(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.commit(2)
 	g.checkConvergence()
-	holder, followers := g.splitRoles()
-	g.Isolate(holder.Name)
-	g.propose(holder, "uncommitted")
+	leader, followers := g.splitRoles()
+	g.Isolate(leader.Name)
+	g.propose(leader, "uncommitted")
 	g.Run(20 * time.Millisecond)
 	for _, follower := range followers {
 		follower.Kill()
@@ -128,12 +128,12 @@ func TestMinimumPositionIsLoweredWhenItsOnlyCopyLosesItsDisk(t *testing.T) {
 	for _, follower := range followers {
 		follower.Start()
 	}
-	g.waitUntil(time.Second, "both followers have the holder's floor", func() bool {
+	g.waitUntil(time.Second, "both followers have the holder's minimum position", func() bool {
 		return !slices.ContainsFunc(followers, func(member *testMember) bool {
 			return !strings.Contains(member.replica.Status().Reason, "to the floor")
 		})
 	})
-	holder.restartWithDisk(simenv.NewDisk())
+	leader.restartWithDisk(simenv.NewDisk())
 	g.checkConvergence()
 }
 
@@ -166,7 +166,7 @@ func TestErasedAndLaggingReplicasFormNoQuorum(t *testing.T) {
 func TestReplicaBelowItsMinimumPositionDoesNotVote(t *testing.T) {
 	g, stopped, erased, lagging := loseOnlyQuorum(t)
 	stopped.Start()
-	g.waitUntil(time.Second, "the erased replica has its floor", func() bool {
+	g.waitUntil(time.Second, "the erased replica has its minimum position", func() bool {
 		return strings.Contains(erased.replica.Status().Reason, "to the floor")
 	})
 	stopped.Kill()
@@ -177,7 +177,7 @@ func TestReplicaBelowItsMinimumPositionDoesNotVote(t *testing.T) {
 
 func TestOverrideIsAppliedBeforeNewCommands(t *testing.T) {
 	g, stopped, erased, _ := loseOnlyQuorum(t)
-	erased.replica.OverrideFloor()
+	erased.replica.OverrideRestartRule()
 	leader, _ := g.splitRoles()
 	g.acknowledged = g.acknowledged[:2]
 	if expected := append(slices.Clone(g.acknowledged), "override"); !slices.Equal(leader.list.commands, expected) {
@@ -273,8 +273,8 @@ func TestUnresponsiveLeaderCommitsNothingWithAnAcknowledgmentFromBeforeARollback
 	leader.Pause()
 	g.Block(rolledBack.Name, leader.Name)
 	rolledBack.restartWithDisk(backup)
-	g.waitUntil(10*time.Second, "the replica has a floor", func() bool {
-		return rolledBack.replica.session != nil && rolledBack.replica.session.restart.hasFloor
+	g.waitUntil(10*time.Second, "the replica has a minimum position", func() bool {
+		return rolledBack.replica.session != nil && rolledBack.replica.session.restart.hasMinimumPosition
 	})
 	g.Block(leader.Name, rolledBack.Name)
 	leader.Resume()

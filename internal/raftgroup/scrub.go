@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
-// Compaction never reads most old tables again, so damage could collect on all replicas unnoticed.
+// Compaction never reads most old tables again, so corruption could collect on all replicas unnoticed.
 // A scrub reads one table at a time, at about 170 GiB a day.
 const (
 	minScrubInterval    = 10 * time.Second

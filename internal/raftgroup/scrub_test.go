@@ -21,9 +21,9 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	tables := slices.DeleteFunc(backup.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	latentCount := 0
 	for name, bit := range g.sampleBitOfEachBlock(backup, tables) {
-		damaged := backup.Clone()
-		damaged.FlipBit(name, bit)
-		member.restartWithDisk(damaged)
+		corrupt := backup.Clone()
+		corrupt.FlipBit(name, bit)
+		member.restartWithDisk(corrupt)
 		g.checkConvergence()
 		if g.checkCopyOfDisk(member) == nil {
 			continue

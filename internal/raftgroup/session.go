@@ -37,7 +37,7 @@ type session struct {
 
 	startTime time.Duration
 	opened    bool // disk, state and log are set
-	isLogOnly bool // the state database is damaged, so opened stays false
+	isLogOnly bool // the state database is corrupt, so opened stays false
 	detached  bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that closeFiles can wait for it.
 	guard storage.Guard
@@ -123,13 +123,13 @@ func (r *Replica) openSession() {
 	}, func() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
 		r.sharedState.Store(s.state)
-		if damage := s.disk.writer.DiscardedCorruption; contents.hardState.IsCut {
-			damage = cmp.Or(damage, errors.New("an earlier start has cut the log"))
-			r.discardedCorruption.Store(&damage)
+		if corruption := s.disk.writer.DiscardedCorruption; contents.hardState.IsCut {
+			corruption = cmp.Or(corruption, errors.New("an earlier start has cut the log"))
+			r.discardedCorruption.Store(&corruption)
 		}
 		s.hardState = contents.hardState
 		s.tail.load()
-		// A log that is known to lack applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
+		// A log that is known to be missing applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
 		appliedBeforeDeletion := r.recovery.takeAppliedBeforeDeletion()
 		s.hardState.Incomplete = s.hardState.Incomplete || s.tail.last.Index < appliedBeforeDeletion
 		s.opened = true
@@ -241,7 +241,7 @@ func (s *session) computeStatus() Status {
 	if s.opened {
 		status.Voters = s.change.getVoterStatus()
 	}
-	status.HasAppliedMinimumPosition = s.restart.atFloor && s.applied.Position.Compare(s.restart.floor) >= 0
+	status.HasAppliedMinimumPosition = s.restart.isCaughtUp && s.applied.Position.Compare(s.restart.minimumPosition) >= 0
 	switch {
 	case s.isLogOnly:
 		status.Reason = "halted: " + s.replica.recovery.haltCause.Error()
@@ -257,12 +257,12 @@ func (s *session) computeStatus() Status {
 		status.Reason = "waiting for the archive; " + s.replay.describeArchive()
 	case s.node == nil:
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.restart.listUnresponsivePeers())
-	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
+	case s.restart.awaitsFirstJoin && !s.restart.isCaughtUp:
 		status.Reason = "waiting for all replicas to join the new group"
 	case s.downloads.current != nil && (!s.downloads.current.complete || s.leaderID != raft.None):
 		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.downloads.current.sourceID)
-	case !s.restart.atFloor:
-		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.tail.last, s.restart.floor)
+	case !s.restart.isCaughtUp:
+		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.tail.last, s.restart.minimumPosition)
 	case s.leaderID == raft.None:
 		status.Reason = "no leader"
 	case s.objection != "":

@@ -190,14 +190,14 @@ func TestReplicaThatRepairsExternalStateBlocksNoElection(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.commit(100)
 	g.Run(time.Second)
-	damaged, others := g.splitRoles()
-	g.Isolate(damaged.Name)
-	g.propose(damaged, "uncommitted")
+	corrupt, others := g.splitRoles()
+	g.Isolate(corrupt.Name)
+	g.propose(corrupt, "uncommitted")
 	g.Run(50 * time.Millisecond)
-	damaged.wrap = func(p *simenv.Process) StateMachine {
-		return externalMachine{damaged.list, &externalCounter{fetchCount: 1}, p, time.Hour}
+	corrupt.wrap = func(p *simenv.Process) StateMachine {
+		return externalMachine{corrupt.list, &externalCounter{fetchCount: 1}, p, time.Hour}
 	}
-	for _, member := range append(others, damaged) {
+	for _, member := range append(others, corrupt) {
 		member.restartWithDisk(member.Disk)
 	}
 	g.Heal()

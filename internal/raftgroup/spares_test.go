@@ -47,7 +47,7 @@ func (g *testGroup) runLoad(entryCount int) (maxLatency time.Duration, growthCou
 			g.t.Errorf("%s has applied %d entries fewer than the leader, expected at most those of 3 ticks", follower.Name, lag)
 		}
 	}
-	g.waitUntil(time.Second, "all commands are answered", func() bool { return completedCount == entryCount })
+	g.waitUntil(time.Second, "all commands are completed", func() bool { return completedCount == entryCount })
 	return maxLatency, growthCount
 }
 

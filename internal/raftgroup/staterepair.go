@@ -8,11 +8,11 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
-// A state database can be damaged long before a read finds out, and meanwhile another disk may be lost. The log of the
-// damaged replica may then hold the only copy of committed entries. So the replica keeps reporting its log, and if the
+// A state database can be corrupted long before a read finds out, and meanwhile another disk may be lost. The log of the
+// corrupt replica may then store the only copy of committed entries. So the replica keeps reporting its log, and if the
 // group cannot commit without it, replaces only the database, with that of any peer from which the log continues.
 
-// openLogOnly starts a session that has no state database, and answers no request but for the report of its log.
+// openLogOnly starts a session that has no state database, and serves only requests for the report of its log.
 func (rec *recovery) openLogOnly() {
 	r := rec.replica
 	if r.stopped {
@@ -63,7 +63,7 @@ func (rec *recovery) findStateSource(s *session) {
 	})
 }
 
-// canContinueFrom reports whether the log and a state with the record applied lack nothing that the damaged disk had.
+// canContinueFrom reports whether the log and a state with the record applied are missing nothing that the corrupt disk had.
 func (s *session) canContinueFrom(applied *appliedRecord) bool {
 	p := applied.Position
 	term, err := s.log.Term(p.Index)
@@ -71,7 +71,7 @@ func (s *session) canContinueFrom(applied *appliedRecord) bool {
 	return isContinued && !(&report{Applied: *applied}).supersedes(s.makeReport())
 }
 
-// replaceCorruptState reopens the disk with the state of a complete download. The damaged one is set aside, because
+// replaceCorruptState reopens the disk with the state of a complete download. The corrupt one is set aside, because
 // it may be ahead of a log that was cut. A crash before the marker has moved repeats the repair.
 func (rec *recovery) replaceCorruptState(s *session, d *download) {
 	if !s.canContinueFrom(&d.applied) {

@@ -22,11 +22,11 @@ func corruptTables(member *testMember) {
 
 func TestLogOfReplicaWithCorruptStateSurvivesSecondDiskFault(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
-		for _, fault := range []string{"empty", "old", "damaged"} {
+		for _, fault := range []string{"empty", "old", "corrupt"} {
 			t.Run(fmt.Sprint(replicaCount, fault), func(t *testing.T) {
-				g, holders, lagging := commitOnMajority(t, replicaCount, replicaCount/2+1)
-				corruptTables(holders[0])
-				for _, member := range holders[1:] {
+				g, majority, lagging := commitOnMajority(t, replicaCount, replicaCount/2+1)
+				corruptTables(majority[0])
+				for _, member := range majority[1:] {
 					switch fault {
 					case "empty":
 						member.Disk = simenv.NewDisk()
@@ -39,8 +39,8 @@ func TestLogOfReplicaWithCorruptStateSurvivesSecondDiskFault(t *testing.T) {
 				g.startAll()
 				g.commit(1)
 				g.checkConvergence()
-				if !slices.ContainsFunc(holders, func(member *testMember) bool { return len(listFilesWith(member, "/state-1.superseded-")) > 0 }) {
-					t.Error("no replica has kept its damaged state")
+				if !slices.ContainsFunc(majority, func(member *testMember) bool { return len(listFilesWith(member, "/state-1.superseded-")) > 0 }) {
+					t.Error("no replica has kept its corrupt state")
 				}
 			})
 		}
@@ -49,10 +49,10 @@ func TestLogOfReplicaWithCorruptStateSurvivesSecondDiskFault(t *testing.T) {
 
 func TestStateRepairSurvivesPowerLossAtEveryDiskOperation(t *testing.T) {
 	for faultIndex, reached := 0, true; reached; faultIndex++ {
-		g, holders, _ := commitOnMajority(t, 3, 2)
-		member, operationCount := holders[0], 0
+		g, majority, _ := commitOnMajority(t, 3, 2)
+		member, operationCount := majority[0], 0
 		corruptTables(member)
-		holders[1].Disk = simenv.NewDisk()
+		majority[1].Disk = simenv.NewDisk()
 		member.Disk.Intercept = func(simenv.Operation, string) (func(), error) {
 			if operationCount++; operationCount == faultIndex+1 {
 				member.CutPower()
@@ -66,14 +66,14 @@ func TestStateRepairSurvivesPowerLossAtEveryDiskOperation(t *testing.T) {
 }
 
 func TestOverrideGivesUpTheLogOfAHaltedReplica(t *testing.T) {
-	g, holders, lagging := commitOnMajority(t, 3, 2)
-	corruptTables(holders[0])
-	holders[0].Start()
-	holders[1].restartWithDisk(simenv.NewDisk())
-	requireErrorIs(t, g.requestOverride(holders[1]), nil)
+	g, majority, lagging := commitOnMajority(t, 3, 2)
+	corruptTables(majority[0])
+	majority[0].Start()
+	majority[1].restartWithDisk(simenv.NewDisk())
+	requireErrorIs(t, g.requestOverride(majority[1]), nil)
 	g.acknowledged = g.acknowledged[:2]
 	g.waitUntil(2*time.Second, "the lagging replica leads", func() bool { return g.findLeader() == lagging[0] })
-	g.checkDataIsRenamed(holders[0])
+	g.checkDataIsRenamed(majority[0])
 }
 
 // unreadableFS fails the reads of the files for which isUnreadable is true.

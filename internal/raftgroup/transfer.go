@@ -35,7 +35,7 @@ func (t *transferController) tick() {
 	case selected.Ineligibility == leadership.IneligibilityNone:
 		s.config.Logger.Info("handing over to the preferred replica", "replica", target.ID)
 	default:
-		s.config.Logger.Warn("handing over to a fitter replica", "replica", target.ID, "deficit", selected.Ineligibility.String(),
+		s.config.Logger.Warn("handing over to a more eligible replica", "replica", target.ID, "ineligibility", selected.Ineligibility.String(),
 			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Eligibility.ClientCount,
 			"latency", own.Latency, "target_latency", target.Eligibility.Latency)
 	}
@@ -48,14 +48,14 @@ func (t *transferController) listEligibleFollowers() (followers []leadership.Fol
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if peer := s.transport.links[id]; s.transport.isPeerActive(id) && s.voters.canLead(id) {
 			followers = append(followers, leadership.Follower{
-				ID: id, Eligibility: peer.fitness, IsReady: peer.ready, IsPreferred: peer.preferred, AppliedIndex: peer.applied, MatchIndex: progress.Match,
+				ID: id, Eligibility: peer.eligibility, IsReady: peer.ready, IsPreferred: peer.preferred, AppliedIndex: peer.applied, MatchIndex: progress.Match,
 			})
 		}
 	})
 	return followers
 }
 
-// transferToAnyFollower hands over to the best follower, even if this replica is fitter.
+// transferToAnyFollower transfers leadership to the best follower, even if this replica is more eligible.
 func (t *transferController) transferToAnyFollower() {
 	if t.session.leaderTerm != 0 {
 		t.transferToBestFollower(func(leadership.Follower) bool { return true })
@@ -68,7 +68,7 @@ func (t *transferController) transferToBestFollower(isEligible func(leadership.F
 	}
 }
 
-// transferTo makes Raft refuse proposals until targetID leads, or for checkQuorumTicks.
+// transferTo makes Raft reject proposals until targetID leads, or for checkQuorumTicks.
 func (t *transferController) transferTo(targetID uint64) {
 	s := t.session
 	s.proposals.flushRequests()
@@ -82,12 +82,12 @@ func (t *transferController) adoptBackoff(leader *peerStatus) {
 	t.policy.BackoffCount, t.policy.LatencyBackoffCount = leader.BackoffCount, leader.LatencyBackoffCount
 }
 
-// hasMoreEligiblePeer reports whether this replica is unfit, and a peer was less so when
-// it was last heard.
+// hasMoreEligiblePeer reports whether this replica is ineligible, and the last status of a voting peer had
+// less significant causes.
 func (t *transferController) hasMoreEligiblePeer() bool {
 	s := t.session
 	return slices.ContainsFunc(s.voters.listVotingPeers(), func(id uint64) bool {
-		return s.transport.links[id].fitness.Causes < s.replica.ineligibility.causes
+		return s.transport.links[id].eligibility.Causes < s.replica.ineligibility.causes
 	})
 }
 

@@ -23,12 +23,12 @@ func TestLeaderStaysIfAllWritesStall(t *testing.T) {
 	}
 }
 
-func TestLeaderDoesNotHandOverToAReplicaWithoutAQuorum(t *testing.T) {
-	for name, isBusy := range map[string]bool{"idle and preferred": false, "busy and fitter": true} {
+func TestLeaderDoesNotTransferToAReplicaWithoutAQuorum(t *testing.T) {
+	for name, isBusy := range map[string]bool{"idle and preferred": false, "busy and more eligible": true} {
 		t.Run(name, func(t *testing.T) {
 			g := startProbedGroup(t, 5)
 			preferred := g.members[0]
-			preferred.replica.SetUnfit(leadership.CauseClock, "wrong clock")
+			preferred.replica.SetIneligible(leadership.CauseClock, "wrong clock")
 			g.Run(20 * time.Second)
 			leader, followers := g.splitRoles()
 			term := leader.replica.Status().Term
@@ -36,7 +36,7 @@ func TestLeaderDoesNotHandOverToAReplicaWithoutAQuorum(t *testing.T) {
 				g.cutLink(preferred.Name, follower.Name)
 			}
 			g.Run(5 * time.Second)
-			preferred.replica.SetUnfit(leadership.CauseClock, "")
+			preferred.replica.SetIneligible(leadership.CauseClock, "")
 			if isBusy {
 				for _, member := range g.members[1:] {
 					g.cutLink(member.Name, g.clients[0].Name)

@@ -41,7 +41,7 @@ func TestPreferredReplicaLeadsAfterItHasCaughtUp(t *testing.T) {
 	g.commitFor(4 * time.Second)
 	g.requireLeader(leader, term)
 	if longest := g.commitFor(30 * time.Second); longest > 30*time.Millisecond {
-		t.Errorf("a command took %v during the handover, expected at most 30ms", longest)
+		t.Errorf("a command took %v during the leadership transfer, expected at most 30ms", longest)
 	}
 	g.requireLeader(followers[0], term+1)
 	g.checkConvergence()
@@ -99,6 +99,6 @@ func TestReplicaThatFailsAsLeaderIsTriedLessOften(t *testing.T) {
 		g.checkConvergence()
 	}
 	if leadershipTransferCount < 5 || leadershipTransferCount > 12 {
-		t.Errorf("%d handovers in 10 minutes, expected 5 to 12", leadershipTransferCount)
+		t.Errorf("%d leadership transfers in 10 minutes, expected 5 to 12", leadershipTransferCount)
 	}
 }

@@ -25,10 +25,10 @@ type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
 	unresponsiveTicks      int // of this replica as the leader, since lastHeardTime
-	// applied, ready, preferred, fitness and targetCount are those of its last envelope.
+	// applied, ready, preferred, eligibility and targetCount are those of its last envelope.
 	applied          uint64
 	ready, preferred bool
-	fitness          leadership.Eligibility
+	eligibility      leadership.Eligibility
 	targetCount      int
 	sentStatus       peerStatus // the last that this replica has sent
 	roundTrips       leadership.Samples
@@ -56,7 +56,7 @@ func (t *transport) receive(received *envelope) {
 	peer.unresponsiveTicks = 0
 	peer.lastHeardTime, peer.applied = s.config.Loop.Monotonic(), received.Applied
 	if status := received.Status; status != nil {
-		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Eligibility, status.TargetCount
+		peer.ready, peer.preferred, peer.eligibility, peer.targetCount = status.IsReady, status.Preferred, status.Eligibility, status.TargetCount
 		if received.Address.From == s.leaderID {
 			s.transfer.adoptBackoff(status)
 		}
@@ -72,7 +72,7 @@ func (t *transport) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitBelowFloor(m) && s.downloads.admitMessage(m) {
+		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitWhileCatchingUp(m) && s.downloads.admitMessage(m) {
 			s.election.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -86,7 +86,7 @@ func (t *transport) receive(received *envelope) {
 func (t *transport) send(m *raftpb.Message) {
 	s := t.session
 	if s.config.Peers[m.GetTo()] == nil {
-		return // A voter that the configuration lacks.
+		return // A voter that the configuration is missing.
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		// The message only tells the follower to start a download. Reporting a failure makes Raft
@@ -102,7 +102,7 @@ func (t *transport) send(m *raftpb.Message) {
 	hasNewCommit := m.GetCommit() > peer.offeredCommit
 	peer.offeredCommit = max(peer.offeredCommit, m.GetCommit())
 	// Raft repeats a probe after every heartbeat, outside its flow control. With entries, that would
-	// flood a follower that is slow to answer.
+	// flood a follower that is slow to respond.
 	hasEntries := len(m.GetEntries()) > 0
 	if hasEntries && t.isProbing(m.GetTo()) {
 		m.Entries = nil
@@ -116,7 +116,7 @@ func (t *transport) send(m *raftpb.Message) {
 	}
 }
 
-// isPeerActive reports whether id is a peer that has answered one of the last few heartbeats.
+// isPeerActive reports whether id is a peer that has responded to one of the last few heartbeats.
 func (t *transport) isPeerActive(id uint64) bool {
 	s := t.session
 	return id != s.config.ID && s.config.Loop.Monotonic()-t.links[id].lastHeardTime < 4*tickInterval

@@ -59,7 +59,7 @@ func (queue *writeQueue) acceptAppend(m *raftpb.Message) {
 	}
 	s.tail.trackEntries(request.entries)
 	queue.enqueue(request)
-	s.restart.checkFloor()
+	s.restart.checkCaughtUp()
 }
 
 func (queue *writeQueue) deliverResponses(m *raftpb.Message) {

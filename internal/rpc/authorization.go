@@ -41,7 +41,7 @@ type PeerHooks struct {
 	// Authorize checks the server before any request is sent to it.
 	Authorize Authorizer
 	// ReportMembership, if set, receives nil when an authorized server accepts a stream, and the NotMemberError when
-	// one refuses or ends it.
+	// one rejects or ends it.
 	ReportMembership func(error)
 }
 
@@ -54,7 +54,7 @@ func (h PeerHooks) reportMembership(err error) {
 // SetAuthorizer must precede Serve. Without it, every verified client is authorized.
 func (s *Server) SetAuthorizer(authorize Authorizer) { s.authorize = authorize }
 
-// CloseUnauthorized ends the streams of the clients that the Authorizer now refuses.
+// CloseUnauthorized ends the streams of the clients that the Authorizer now rejects.
 func (s *Server) CloseUnauthorized() {
 	s.visitStreams(func(stream *serverStream) {
 		if err := s.authorize(stream.chain); err != nil {
@@ -63,7 +63,7 @@ func (s *Server) CloseUnauthorized() {
 	})
 }
 
-// CloseUnauthorized ends the connection if the Authorizer now refuses its server.
+// CloseUnauthorized ends the connection if the Authorizer now rejects its server.
 func (c *Client) CloseUnauthorized() {
 	c.mutex.Lock()
 	current := c.session

@@ -105,7 +105,7 @@ func (b *batcher) run(ctx context.Context, send func(*frame) error) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		b.exchangeFrame(&current)
+		b.swapFrame(&current)
 		if err := send(&current); err != nil {
 			return err
 		}
@@ -113,8 +113,8 @@ func (b *batcher) run(ctx context.Context, send func(*frame) error) error {
 	}
 }
 
-// exchangeFrame exchanges the queued records with an empty frame, and withdraws the signals that concern them.
-func (b *batcher) exchangeFrame(empty *frame) {
+// swapFrame exchanges the queued records with an empty frame, and withdraws the signals that concern them.
+func (b *batcher) swapFrame(empty *frame) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.timer.Stop()

@@ -38,7 +38,7 @@ func (d *Dialer) EnableBatchPeriod(onChange func(period time.Duration)) { d.pace
 func (d *Dialer) ReportExternalWait(duration time.Duration) { d.pacer.countExternalWait(duration) }
 
 // Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
-// at once with ErrUnavailable until the node answers again.
+// at once with ErrUnavailable until the node responds again.
 type Client struct {
 	dialer *Dialer
 	hooks  PeerHooks
@@ -46,7 +46,7 @@ type Client struct {
 
 	mutex   sync.Mutex
 	address string
-	session *session // never nil; a failed one refuses calls with the cause of its failure
+	session *session // never nil; a failed one rejects calls with the cause of its failure
 }
 
 // Dial returns a client for address without waiting for the connection.

@@ -20,7 +20,7 @@ const (
 	// maxQueuedBytes bounds the unsent records of one direction, and so also a frame and a message.
 	maxQueuedBytes = 64 << 20
 
-	// methodProbe is a one-way request that the server answers with a frame to show that it is alive.
+	// methodProbe is a one-way request to which the server responds with a frame to show that it is alive.
 	methodProbe = 0
 	// allCallsID marks a reply that fails every pending call of its connection. Its payload is the cause.
 	allCallsID = 0

@@ -8,7 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 )
 
-// slowLinkCaller answers once the request has crossed a link of 10 Mbit/s.
+// slowLinkCaller responds once the request has crossed a link of 10 Mbit/s.
 type slowLinkCaller struct{}
 
 func (slowLinkCaller) Send(_ uint16, request []byte, timeout time.Duration, done func([]byte, error)) {

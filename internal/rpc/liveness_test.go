@@ -81,7 +81,7 @@ func TestUnresponsivePeerFailsCallsWhileTheSendBufferIsFull(t *testing.T) {
 }
 
 // The request takes 2 s.
-func TestLargeRequestOnASlowLinkIsNotUnresponsiveness(t *testing.T) {
+func TestLargeRequestOnASlowLinkKeepsTheConnection(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond = 1 << 20
 	config := newTLSConfig(t, RoleFrontend)
@@ -103,7 +103,7 @@ func TestRepliesOnASlowLinkOutlastTheirTimeout(t *testing.T) {
 	address := startServer(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
 		if request.Value == large.Value[:1] {
 			reply(large, nil)
-		} else if request.Value != "never answered" {
+		} else if request.Value != "no response" {
 			reply(request, nil)
 		}
 	})
@@ -116,7 +116,7 @@ func TestRepliesOnASlowLinkOutlastTheirTimeout(t *testing.T) {
 	for range cap(results) {
 		echo.Go(client, &acme.Identifier{Value: large.Value[:1]}, timeout, func(_ *acme.Identifier, err error) { results <- err })
 	}
-	if err := callEcho(client, "never answered", timeout); err == nil || !strings.Contains(err.Error(), "timed out") {
+	if err := callEcho(client, "no response", timeout); err == nil || !strings.Contains(err.Error(), "timed out") {
 		t.Errorf("error = %v, expected the timeout of a call without a reply", err)
 	}
 	testutil.RequireNoError(t, errors.Join(<-results, <-results))
@@ -125,7 +125,7 @@ func TestRepliesOnASlowLinkOutlastTheirTimeout(t *testing.T) {
 func TestSuspendedServerFailsCallsAndKeepsTheConnection(t *testing.T) {
 	config, arrived := newTLSConfig(t, RoleFrontend), make(chan struct{})
 	server, address := serveEcho(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
-		if request.Value == "never answered" {
+		if request.Value == "no response" {
 			close(arrived)
 		} else {
 			reply(request, nil)
@@ -136,7 +136,7 @@ func TestSuspendedServerFailsCallsAndKeepsTheConnection(t *testing.T) {
 		server.SetSuspension(errors.New("stalled"))
 	}()
 	client := dial(t, config, address)
-	for _, value := range []string{"never answered", "refused"} {
+	for _, value := range []string{"no response", "refused"} {
 		if err := callEcho(client, value, testTimeout); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "stalled") {
 			t.Errorf("%s: error = %v, expected ErrUnavailable with the cause", value, err)
 		}

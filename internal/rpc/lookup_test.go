@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
-// A resolver asks its second name server only after 5 s without an answer from the first.
+// A resolver asks its second name server only after 5 s without a response from the first.
 func TestClientConnectsIfEveryLookupOutlastsAnAttempt(t *testing.T) {
 	t.Parallel()
 	config := newTLSConfig(t, RoleFrontend)

@@ -10,7 +10,7 @@ import (
 // Role is the organizational unit of a node's internal TLS certificate.
 type Role string
 
-// The roles that make or answer calls. Mirrors speak only the C2SP protocols.
+// The roles that make or serve calls. Mirrors speak only the C2SP protocols.
 const (
 	RoleFrontend    Role = "frontend"
 	RoleShard       Role = "shard"

@@ -137,7 +137,7 @@ func TestServerFollowsThePeriodOfItsClients(t *testing.T) {
 	})
 }
 
-func TestServerClosesOnlyASilentConnection(t *testing.T) {
+func TestServerClosesOnlyAnIdleConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newTLSConfig(t, RoleFrontend)
 		connection, replies := connectInMemory(t, NewServer(NewMux(), config), config)

@@ -41,7 +41,7 @@ func (s rawStream) Write(data []byte) (total int, err error) {
 	return total, err
 }
 
-// transfer holds the arguments and results of one kind of system call, so that a call allocates no closure.
+// transfer contains the arguments and results of one kind of system call, so that a call allocates no closure.
 type transfer struct {
 	name    string
 	poll    func(attempt func(descriptor uintptr) bool) error

@@ -133,7 +133,7 @@ func TestErrorClassesCrossTheNetwork(t *testing.T) {
 			t.Errorf("%s: error = %v, expected %v", value, err, expected)
 		}
 	}
-	if err := callEcho(client, "never answered", time.Millisecond); !errors.Is(err, ErrUnavailable) {
+	if err := callEcho(client, "no response", time.Millisecond); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("timeout: error = %v, expected ErrUnavailable", err)
 	}
 }

@@ -21,11 +21,11 @@ const (
 	idleTimeout = 2 * keepaliveInterval
 	// closureTimeout bounds the write that tells a client why its connection ends.
 	closureTimeout = time.Second
-	// acceptRetryDelay follows a failed accept, whose usual cause is a lack of file descriptors.
+	// acceptRetryDelay follows a failed accept, whose usual cause is a shortage of file descriptors.
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// Server answers the calls of other nodes.
+// Server handles the calls of other nodes.
 type Server struct {
 	mux       *Mux
 	tlsConfig *tls.Config
@@ -33,7 +33,7 @@ type Server struct {
 	ctx       context.Context
 	close     context.CancelFunc
 	periods   periodObserver
-	// suspension is the cause for which calls are refused, or nil.
+	// suspension is the cause for which calls are rejected, or nil.
 	suspension atomic.Pointer[error]
 
 	mutex   sync.Mutex
@@ -57,7 +57,7 @@ type serverStream struct {
 }
 
 // NewServer returns a server for mux. tlsConfig must require and verify client certificates;
-// a connection without a verified one is refused.
+// a connection without a verified one is rejected.
 func NewServer(mux *Mux, tlsConfig *tls.Config) *Server {
 	s := &Server{
 		mux: mux, tlsConfig: adaptServerConfig(tlsConfig), authorize: authorizeAll,
@@ -115,7 +115,7 @@ func (s *Server) addSocket(socket io.Closer) (closeAndRemove func()) {
 // send next. It returns 0 while no client has a batch period.
 func (s *Server) GetBatchDelay() time.Duration { return s.periods.getBatchDelay() }
 
-// SetSuspension fails all unanswered calls with ErrUnavailable and refuses later ones, until it is
+// SetSuspension fails all pending calls with ErrUnavailable and rejects later ones, until it is
 // called with nil. Callers of a stalled node then go elsewhere, and keep their connections.
 func (s *Server) SetSuspension(cause error) {
 	if cause == nil {

@@ -19,7 +19,7 @@ const (
 	connectTimeout  = 3 * time.Second
 	// dialTimeout ends an attempt before TCP repeats its SYN at intervals of more than a second.
 	dialTimeout = 1500 * time.Millisecond
-	// While a session awaits an answer, it checks timeouts and the peer's liveness this often.
+	// While a session awaits a response, it checks timeouts and the peer's liveness this often.
 	checkInterval = 100 * time.Millisecond
 	// A peer that sends no byte is probed after probeAfterChecks checks, and given up after
 	// failAfterChecks. Counting checks instead of time tolerates a pause of the own process.
@@ -93,12 +93,12 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 
 func (s *session) scheduleCheck() { time.AfterFunc(timeutil.UntilTick(checkInterval), s.checkProgress) }
 
-// checkProgress fails calls past their deadline, and the session if the peer is silent.
+// checkProgress fails calls past their deadline, and the session if the peer is unresponsive.
 func (s *session) checkProgress() {
 	now := time.Now()
 	var expired []pendingCall
 	// A timeout would discard what has arrived, and the repeated call would fare no better. Every reply
-	// waits for the frame, whose size is bounded, and silence still ends the session.
+	// waits for the frame, whose size is bounded, and an unresponsive peer still ends the session.
 	isTransferring := s.isSameFrame.Swap(true) && s.frameBytes.Load() >= minTransferBytes
 	s.mutex.Lock()
 	for id, call := range s.pending {

@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-func TestLeaderIssuesWithASilentArchiveAndALaggingMirror(t *testing.T) {
+func TestLeaderIssuesWithAnUnresponsiveArchiveAndALaggingMirror(t *testing.T) {
 	archive := &storetest.Archive{} // The replicas write identical objects.
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		config.GetArchive = func(uint16) tilestore.Archive { return archive }

@@ -54,7 +54,7 @@ func (a raftAdapter) ImportExternal(source *walarchive.Snapshot, database pebble
 	})
 }
 
-// ReadTargets returns what the log store of a stopped replica must hold for its state database.
+// ReadTargets returns what the log store of a stopped replica must contain for its state database.
 func ReadTargets(database pebble.Reader) ([]logstore.Target, error) {
 	targets, _, err := state.NewMachine(state.Options{}).ReadTargets(database)
 	return targets, err

@@ -20,7 +20,7 @@ func TestBlockedKeyIsConfirmedOnlyOnceTheOtherCAHasIt(t *testing.T) {
 		peer.CompareAndSwap(nil, new(rpc.Caller))
 	}})
 	request := &sequencerapi.RevokeRequest{Serial: shard.Issue(1)[0].Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true}
-	peer.Store(new(cluster.Dial(rpc.RoleSequencer, cluster.Readers...))) // They answer no method of a sequencer.
+	peer.Store(new(cluster.Dial(rpc.RoleSequencer, cluster.Readers...))) // They respond to no method of a sequencer.
 	if _, err := sequencerapi.Revoke.Call(cluster.Dial(rpc.RoleFrontend, cluster.Replicas...), request, 3*time.Second); !errors.Is(err, rpc.ErrUnavailable) {
 		t.Fatalf("without the other CA, the error is %v, expected %v", err, rpc.ErrUnavailable)
 	}

@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 )
 
-// bucketTransport is the monitoring prefix of a mirror without extensions, in a bucket that answers 403 for a missing key.
+// bucketTransport is the monitoring prefix of a mirror without extensions, in a bucket that responds with 403 for a missing key.
 type bucketTransport struct{ mirrorclient.Transport }
 
 func (b bucketTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {

@@ -88,7 +88,7 @@ func (p *closedLogPublisher) advanceAbandonedEntries() {
 	}
 }
 
-// fetchCosignatures reads the last round of a closed log from the excluded mirrors. They refuse its upload, because
+// fetchCosignatures reads the last round of a closed log from the excluded mirrors. They reject its upload, because
 // their pending checkpoint is one that a rollback has lost.
 func (p *closedLogPublisher) fetchCosignatures(logNumber uint16, last *round) {
 	if p.loop.Monotonic() < last.nextFetch {

@@ -59,7 +59,7 @@ func TestBackupWithALostMoveLosesNoRevocation(t *testing.T) {
 	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial, RequestID: 2}).AlreadyRevoked {
 		t.Error("the revocation was not restored")
 	}
-	// The stores still hold the backup's entry of log 2.
+	// The stores still contain the backup's entry of log 2.
 	backUp(cluster.Replicas...) // The new move passes the comparison.
 	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
 	backUp(cluster.Replicas...)

@@ -245,9 +245,9 @@ func TestSerialIsLocatedForTheRetentionOfItsEvidence(t *testing.T) {
 
 func TestOutcomeOfNullEntriesOutlastsTheNextLandmark(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
-	refused := shard.Finalize(1)
-	refused[0].Deadline = 0
-	shard.Submit(refused)
+	rejected := shard.Finalize(1)
+	rejected[0].Deadline = 0
+	shard.Submit(rejected)
 	cluster.WaitForStatus("the null entry has a landmark", func(status sequencer.Status) bool { return status.LandmarkSize == 1 })
 	cluster.StepClock(2 * time.Hour)
 	cluster.DownloadLandmarkRelative(cluster.NewShard(7).Issue(1)[0], cluster.Readers...)
@@ -277,7 +277,7 @@ func TestLeaderWithAWrongClockLogsAndDatesNothing(t *testing.T) {
 	run := &sequencerapi.Run{FirstSequence: 1, Entries: []sequencerapi.RunEntry{waiting[0].RunEntry}, Time: cluster.Now().Add(-2 * day).Unix()}
 	_, submitError := sequencerapi.Submit.Call(shard.Sequencer, run, time.Second)
 	if !errors.Is(revokeError, rpc.ErrUnavailable) || !errors.Is(submitError, rpc.ErrUnavailable) {
-		t.Errorf("the errors are %v for a revocation and %v for a run, expected two refusals", revokeError, submitError)
+		t.Errorf("the errors are %v for a revocation and %v for a run, expected two rejections", revokeError, submitError)
 	}
 	shard.Submit(waiting)
 	shard.AwaitCertified(waiting)

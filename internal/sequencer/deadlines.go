@@ -137,7 +137,7 @@ func (c *deadlineChecker) omitCosignedInTime(ranges []sequencerapi.IndexRange, e
 	for _, covered := range ranges {
 		for i, cosigned := range c.detector.check.cosignatures {
 			isInTime[i] = cosigned.size >= min(covered.FirstSerial.Index()+covered.Count, end) && cosigned.signedBy <= covered.Deadline
-			mayBeInTime[i] = isInTime[i] || !c.detector.check.answered[i]
+			mayBeInTime[i] = isInTime[i] || !c.detector.check.hasResponded[i]
 		}
 		if c.config.hasQuorum(isInTime, c.loop.Now()) {
 			continue
@@ -228,7 +228,7 @@ func (c *deadlineChecker) revokeAbandonedEntries(record *sequencerapi.BatchRecor
 	c.commit(&state.Command{MergedRange: late}, func(err error) {
 		if err == nil {
 			c.logLateEntries(late.Start, int(late.End-late.Start))
-		} else if !errors.Is(err, state.ErrRangeLimit) { // That refusal is permanent, and the entries have no certificates.
+		} else if !errors.Is(err, state.ErrRangeLimit) { // That rejection is permanent, and the entries have no certificates.
 			fail(err)
 			return
 		}

@@ -214,7 +214,7 @@ func (s *Sequencer) checkHistory() error {
 	return nil
 }
 
-// handleAsVerifiedLeader is handleAsLeader for a method whose answer would be wrong after a rollback.
+// handleAsVerifiedLeader is handleAsLeader for a method whose response would be wrong after a rollback.
 func handleAsVerifiedLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, method *rpc.Method[Request, Reply],
 	handler func(*leader, *Request, func(*Reply, error)),
 ) {

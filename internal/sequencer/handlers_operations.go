@@ -61,7 +61,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 	l.detector.proposeChecked(&state.Command{Revocation: revocation}, finish)
 }
 
-// checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
+// checkSerialRange rejects a range that includes serial numbers yet to be issued, since a mistyped
 // bound would otherwise affect future certificates.
 func checkSerialRange(view *state.View, start, end mtc.Serial) error {
 	next := mtc.NewSerial(view.GetLogNumber(), view.GetCurrentLog().Size)
@@ -101,8 +101,8 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 	l.detector.proposeChecked(&state.Command{RenewalWindow: window}, replyWithResult(reply))
 }
 
-// handleMoveToNextLog holds back runs until the log is complete. If that takes longer than a long
-// poll, the state machine refuses with rpc.ErrUnavailable, and the caller's retry extends the wait.
+// handleMoveToNextLog delays runs until the log is complete. If that takes longer than a long
+// poll, the state machine rejects with rpc.ErrUnavailable, and the caller's retry extends the wait.
 func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply func(*rpc.Empty, error)) {
 	if last := l.ca.MaxSerial.LogNumber(); request.LogNumber >= last {
 		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))

@@ -34,7 +34,7 @@ func requireLeaderAwaits(t *testing.T, cluster *sequencertest.Cluster, nodeName 
 	t.Helper()
 	cluster.WaitForStatus("the leader waits for "+nodeName, func(status sequencer.Status) bool {
 		if status.Leader && status.Ready {
-			t.Fatalf("the leader is ready without an answer from %s", nodeName)
+			t.Fatalf("the leader is ready without a response from %s", nodeName)
 		}
 		return strings.Contains(status.Reason, "not ruled out") && strings.Contains(status.Reason, nodeName)
 	})
@@ -73,7 +73,7 @@ func TestRestartedGroupWaitsForEveryMirror(t *testing.T) {
 			sequencertest.StartNodes(cluster.Mirrors[3:]...)
 			requireLeaderAwaits(t, cluster, "mirror 32473.2.1")
 			if mirrorsReturn {
-				sequencertest.StartNodes(cluster.Mirrors[:2]...) // Now all mirrors are below their floors.
+				sequencertest.StartNodes(cluster.Mirrors[:2]...) // Now all mirrors are below their minimum positions.
 				recoverFromHalt(t, cluster, "checkpoint of size 2")
 			} else {
 				request := omitNodes(cluster.Mirrors[:2]...)
@@ -145,7 +145,7 @@ func TestLostPendingCheckpointGetsNoSecondRoot(t *testing.T) {
 	cluster.WaitForLeader()
 	isBlocking.Store(true)
 	shard.Submit(shard.Finalize(1))
-	cluster.WaitUntil("a mirror holds a pending checkpoint of size 2", hasPending.Load)
+	cluster.WaitUntil("a mirror stores a pending checkpoint of size 2", hasPending.Load)
 	rollBack()
 	isBlocking.Store(false)
 	waitForHalt(t, cluster, "checkpoint of size 2")
@@ -243,7 +243,7 @@ func TestRecoveryDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
 	closing := &sequencerapi.NextLogRequest{LogNumber: 1, Abandon: true, IsSalvaged: true, SignedSize: 1}
 	testutil.Must(sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, closing, sequencertest.Timeout))
 	// Only the two stopped mirrors know that log 2 is in use.
-	cluster.WaitForStatus("only two mirrors are silent", func(status sequencer.Status) bool {
+	cluster.WaitForStatus("only two mirrors are unresponsive", func(status sequencer.Status) bool {
 		return status.Leader && status.LogNumber == 2 && (status.Ready || strings.Contains(status.Reason, "waiting for mirror") && strings.Count(status.Reason, "mirror 32473") == 2)
 	})
 	requireLeaderAwaits(t, cluster, "mirror 32473.2.1")
@@ -251,7 +251,7 @@ func TestRecoveryDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
 	waitForHalt(t, cluster, "checkpoint of size 1, but log 2")
 }
 
-// notFoundTransport answers the requests that match with status 404.
+// notFoundTransport responds to the requests that match with status 404.
 type notFoundTransport struct {
 	mirrorclient.Transport
 	matches func(*mirrorclient.Request) bool
@@ -337,13 +337,13 @@ func TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint(t *testing.T) {
 
 func TestWaiverSpendsNoLogNumber(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
-	silent := []*sequencertest.Node{cluster.Mirrors[0], cluster.Mirrors[4], cluster.Readers[1]}
+	unresponsive := []*sequencertest.Node{cluster.Mirrors[0], cluster.Mirrors[4], cluster.Readers[1]}
 	issueFirstCertificate(cluster, shard)
-	sequencertest.StopNodes(silent...)
+	sequencertest.StopNodes(unresponsive...)
 	for index := range uint64(mtc.DefaultMaxLogNumber) {
 		backUp(cluster.Replicas...)
 		requireLeaderAwaits(t, cluster, "reader 2") // The previous waiver has ended.
-		testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(silent...)))
+		testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(unresponsive...)))
 		checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, index+1))
 	}
 }

@@ -125,9 +125,9 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	sequencertest.StopNodes(cluster.Mirrors[2])
 	accepted := shard.Finalize(5)
 	shard.Submit(accepted)
-	leader := cluster.WaitForStatus("the leader refuses runs", func(status sequencer.Status) bool { return status.Leader && !status.Ready })
-	refused := shard.Finalize(5)
-	if _, err := shard.TrySubmit(refused); !errors.Is(err, rpc.ErrOverloaded) {
+	leader := cluster.WaitForStatus("the leader rejects runs", func(status sequencer.Status) bool { return status.Leader && !status.Ready })
+	rejected := shard.Finalize(5)
+	if _, err := shard.TrySubmit(rejected); !errors.Is(err, rpc.ErrOverloaded) {
 		t.Fatalf("Submit without a mirror quorum: %v, expected overload", err)
 	}
 	if status := leader.Status(); status.CertifiedSize != 5 || status.Size != 10 {
@@ -136,7 +136,7 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	cluster.WaitForCheckpoint(1, 5, cluster.Readers...)
 
 	sequencertest.StartNodes(cluster.Mirrors[0])
-	shard.Submit(refused)
+	shard.Submit(rejected)
 	shard.AwaitCertified(shard.Orders)
 	cluster.CheckCertificates(shard.Orders...)
 }

@@ -49,7 +49,7 @@ func checkWithTorchwood(t *testing.T, der []byte, snapshot *verify.Snapshot, lan
 		return trusted.Landmark == landmark && trusted.Start == subtree.Start && trusted.End == subtree.End
 	})
 	if index < 0 {
-		t.Fatalf("landmark %d of the snapshot lacks subtree %v", landmark, subtree)
+		t.Fatalf("landmark %d of the snapshot is missing subtree %v", landmark, subtree)
 	}
 	var proof []tlog.Hash
 	for _, hash := range certificate.Proof.InclusionProof {
@@ -119,7 +119,7 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 	if status := waitForStatus(cluster, old.Serial, 0); status.Revoked || !isLocated(old) {
 		t.Errorf("4 days after the expiry: status %+v, located %v; expected only the location", status, isLocated(old))
 	}
-	cluster.WaitUntil("the reader's disk lacks the revocation", func() bool {
+	cluster.WaitUntil("the reader's disk is missing the revocation", func() bool {
 		caller, request := cluster.Dial(rpc.RoleSequencer, cluster.Readers[0]), &sequencerapi.EventsRequest{End: math.MaxUint64}
 		for {
 			list, err := sequencerapi.FetchEvents.Call(caller, request, 100*time.Millisecond)
@@ -164,15 +164,15 @@ func (c staleClient) check(certificate issuedCertificate, now time.Time) error {
 	options := verify.Options{Time: now}
 	_, standaloneErr := c.verifier.Verify(certificate.standalone, options)
 	_, landmarkErr := c.verifier.Verify(certificate.landmarkRelative, options)
-	switch holdsLandmark := certificate.landmark <= c.landmarks[certificate.Serial.LogNumber()]; {
+	switch hasLandmark := certificate.landmark <= c.landmarks[certificate.Serial.LogNumber()]; {
 	case now.After(certificate.NotAfter):
 		if standaloneErr == nil || landmarkErr == nil {
 			return errors.New("it verifies after its expiry")
 		}
 	case standaloneErr != nil:
 		return standaloneErr
-	case holdsLandmark != (landmarkErr == nil):
-		return fmt.Errorf("landmark held: %v, but the small form gives: %w", holdsLandmark, landmarkErr)
+	case hasLandmark != (landmarkErr == nil):
+		return fmt.Errorf("landmark held: %v, but the small form gives: %w", hasLandmark, landmarkErr)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ type phase int
 const (
 	// phaseHalted follows a detected rollback. The leader signs nothing, and accepts only the steps of a recovery.
 	phaseHalted phase = iota
-	// phaseCheckingHistory lasts until the historyCheck has passed. The leader signs nothing, and gives no final answer.
+	// phaseCheckingHistory lasts until the historyCheck has passed. The leader signs nothing, and gives no final response.
 	phaseCheckingHistory
 	// phaseCheckingRollback lasts until the rollbackCheck has passed. The leader signs only what is already committed.
 	phaseCheckingRollback
@@ -32,7 +32,7 @@ const (
 	phaseAbandoning
 )
 
-// leader is the volatile state of one leadership. It answers requests, and decides when each of its parts runs. The parts
+// leader is the volatile state of one leadership. It responds to requests, and decides when each of its parts runs. The parts
 // read the replicated state through a state.View, and change it by proposing commands.
 type leader struct {
 	*leadership
@@ -128,13 +128,13 @@ func (l *leader) advance() {
 		l.detector.history.advance()
 		return
 	}
-	l.detector.history.checkRecordedSeals() // of the nodes that have answered late
+	l.detector.history.checkRecordedSeals() // of the nodes that have responded late
 	if current == phaseAbandoning {
 		l.landmarks.advance(true)
 		return
 	}
 	l.keyCopier.CopyIfDue()
-	l.advanceSigning() // Restarted mirrors wait for the last seal before they answer the rollback check.
+	l.advanceSigning() // Restarted mirrors wait for the last seal before they respond to the rollback check.
 	// The time decides which mirrors count, what is due, and which entries a key scan skips.
 	hasClock := l.loop.CheckClock() == nil
 	if current == phaseCheckingRollback {
@@ -185,13 +185,13 @@ func (l *leader) getLastRound(logNumber uint16) *round {
 	return l.closedLogs.lastRounds[logNumber]
 }
 
-// isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, lacks a quorum because requests to mirrors fail.
+// isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, has no quorum because requests to mirrors fail.
 func (l *leader) isBlockedByMirrorErrors() bool {
 	switch {
 	case l.halted || !l.IsActive() || !l.detector.history.isVerified:
 		return false
 	case !l.detector.check.passed:
-		return !l.config.hasQuorum(l.detector.check.answered, l.loop.Now())
+		return !l.config.hasQuorum(l.detector.check.hasResponded, l.loop.Now())
 	}
 	return l.certifier.isBlockedByMirrorErrors()
 }

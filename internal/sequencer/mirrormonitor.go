@@ -15,14 +15,14 @@ import (
 const (
 	// maxUploadStall is how long a leader's requests may fail for a quorum of mirrors that respond to its probes.
 	maxUploadStall = 20 * time.Second
-	// The replica is then unfit for minStallPenalty, which doubles up to maxStallPenalty until it certifies a round again.
+	// The replica is then ineligible for minStallPenalty, which doubles up to maxStallPenalty until it certifies a round again.
 	minStallPenalty = time.Minute
 	maxStallPenalty = 16 * time.Minute
 )
 
 // stallDetector finds a leader whose uploads fail although its probes succeed. Followers upload nothing, so only another
-// leader can show whether the replica or the mirrors are at fault. In the latter case all replicas become unfit in turn, and
-// the doubling penalty makes handovers rare (journal/fixes/replication/leader-with-failing-uploads.md). Its times are monotonic.
+// leader can show whether the replica or the mirrors are at fault. In the latter case all replicas become ineligible in turn, and
+// the doubling penalty makes leadership transfers rare (journal/fixes/replication/leader-with-failing-uploads.md). Its times are monotonic.
 type stallDetector struct {
 	lastHealthyTime time.Duration
 	penalty         time.Duration // the last one; 0 after a certified round
@@ -49,7 +49,7 @@ func (s *Sequencer) StartMirrorMonitor() *MirrorMonitor {
 	return m
 }
 
-// pollProbes declares the replica unfit to lead while the mirrors that respond to it are no quorum.
+// pollProbes declares the replica ineligible to lead while the mirrors that respond to it are no quorum.
 func (m *MirrorMonitor) pollProbes() {
 	s := m.sequencer
 	if s.stopped {
@@ -67,7 +67,7 @@ func (m *MirrorMonitor) pollProbes() {
 			reason = "no quorum of mirrors responds"
 		}
 	}
-	s.replica.SetUnfit(raftgroup.CauseDependency, reason)
+	s.replica.SetIneligible(raftgroup.CauseDependency, reason)
 	m.detectStall(reason == "")
 	for _, probe := range m.probes {
 		if probe.IsDue(interval) {
@@ -95,7 +95,7 @@ func (m *MirrorMonitor) detectStall(doProbesSucceed bool) {
 	if now < stall.penaltyEnd {
 		reason = fmt.Sprintf("as the leader, its requests to a quorum of mirrors failed for %v", maxUploadStall)
 	}
-	s.replica.SetUnfit(raftgroup.CauseStall, reason)
+	s.replica.SetIneligible(raftgroup.CauseStall, reason)
 }
 
 func (m *MirrorMonitor) publishErrors() {

@@ -17,7 +17,7 @@ import (
 )
 
 // Offline fills the directory of a new replica by applying the commands that a leader proposes in ordinary operation, at times
-// that the caller chooses. It holds the keys of a quorum of mirrors, and signs for them. It is not safe for concurrent use.
+// that the caller chooses. It has the keys of a quorum of mirrors, and signs for them. It is not safe for concurrent use.
 type Offline struct {
 	config  Config
 	signers []*mtc.Signer
@@ -26,7 +26,7 @@ type Offline struct {
 	replica *raftgroup.OfflineReplica
 }
 
-// OfflineRound holds the runs that one batch record certifies.
+// OfflineRound contains the runs that one batch record certifies.
 type OfflineRound struct {
 	Time time.Time
 	Runs []sequencerapi.Run
@@ -38,7 +38,7 @@ type offlineMachine struct{ *state.Machine }
 func (offlineMachine) SetLeader(bool) {}
 
 // CreateOffline uses Tiles, LandmarkInterval, EvidenceRetention and the part of Raft that raftgroup.CreateOffline names.
-// signers holds that of the CA, and then those of a quorum of mirrors.
+// signers contains that of the CA, and then those of a quorum of mirrors.
 func CreateOffline(config Config, signers []*mtc.Signer) (_ *Offline, err error) {
 	o := &Offline{config: config, signers: signers}
 	if o.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, Logger: config.Raft.Logger}); err != nil {

@@ -107,7 +107,7 @@ func TestRecoveryAfterRollbackOfTheGroup(t *testing.T) {
 
 	waitForHalt(t, cluster, "rollback detected")
 	if _, err := shard.TrySubmit(shard.Finalize(5)); !errors.Is(err, rpc.ErrOverloaded) {
-		t.Fatalf("Submit after a rollback: %v, expected a refusal", err)
+		t.Fatalf("Submit after a rollback: %v, expected a rejection", err)
 	}
 	results := testutil.Must(cluster.NewAdmin().Recover(t.Context(), &sequencerapi.RecoveryRequest{}))
 	if expected := "Log 1 is closed with 720 entries, and batch records up to index 700."; len(results) != 2 || results[0] != expected {
@@ -250,7 +250,7 @@ func TestNewLeaderWaitsForAQuorumOfCheckpoints(t *testing.T) {
 	shard.AwaitCertified(orders)
 }
 
-// flipBits damages one bit in the middle of each file below directory.
+// flipBits corrupts one bit in the middle of each file below directory.
 func flipBits(t *testing.T, disk vfs.FS, directory string, matches func(path string) bool) (fileCount int) {
 	t.Helper()
 	names, err := disk.List(directory)
@@ -264,10 +264,10 @@ func flipBits(t *testing.T, disk vfs.FS, directory string, matches func(path str
 		} else if info.Size() > 0 && matches(path) {
 			file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			testutil.RequireNoError(t, err)
-			damaged := make([]byte, 1)
-			_, readErr := file.ReadAt(damaged, info.Size()/2)
-			damaged[0] ^= 4
-			_, writeErr := file.WriteAt(damaged, info.Size()/2)
+			corrupt := make([]byte, 1)
+			_, readErr := file.ReadAt(corrupt, info.Size()/2)
+			corrupt[0] ^= 4
+			_, writeErr := file.WriteAt(corrupt, info.Size()/2)
 			testutil.RequireNoError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
 			fileCount++
 		}
@@ -389,18 +389,18 @@ func TestRejectedRecoveryChangesNothing(t *testing.T) {
 	sequencertest.StopNodes(cluster.Mirrors[4], cluster.Readers[1])
 	lastLogService, laterLogService := cluster.NewAdmin(), cluster.NewAdmin()
 	lastLogService.MaxLogNumber, laterLogService.LogNumber = 1, 2
-	silent := omitNodes(cluster.Mirrors[4], cluster.Readers[1])
+	unresponsive := omitNodes(cluster.Mirrors[4], cluster.Readers[1])
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Mirrors[4])), "reader-2")
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Readers[1])), "mirror-5")
 	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Replicas[0])), "names no reader or mirror")
-	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequencerapi.RecoveryRequest{OmittedNodes: silent.OmittedNodes, CloseLog: 2}), "the latest known log is 1")
-	requireErrorText(t, runRecovery(lastLogService, silent), "allows no log number above 1")
-	requireErrorText(t, runRecovery(laterLogService, silent), "add --close-log 2")
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequencerapi.RecoveryRequest{OmittedNodes: unresponsive.OmittedNodes, CloseLog: 2}), "the latest known log is 1")
+	requireErrorText(t, runRecovery(lastLogService, unresponsive), "allows no log number above 1")
+	requireErrorText(t, runRecovery(laterLogService, unresponsive), "add --close-log 2")
 	if status := leader.Status(); leader.GetSequencer().Replica().Status().Applied != appliedIndex && status.Leader || status.Size != 0 || !status.Halted {
-		t.Fatalf("the refusals have changed the state; the status is %+v", status)
+		t.Fatalf("the rejections have changed the state; the status is %+v", status)
 	}
-	silent.CloseLog = 2
-	testutil.RequireNoError(t, runRecovery(laterLogService, silent))
+	unresponsive.CloseLog = 2
+	testutil.RequireNoError(t, runRecovery(laterLogService, unresponsive))
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(3, 0))
 }
 

@@ -11,7 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestRestoreKeepsARevocationThatAReaderOfTheNextLogIsMissing(t *testing.T) {
+func TestRestoreKeepsARevocationMissingFromAReaderOfTheNextLog(t *testing.T) {
 	t.Parallel()
 	for name, isReaderInNextLog := range map[string]bool{"one reader in log 2": false, "both readers in log 2": true} {
 		t.Run(name, func(t *testing.T) {
@@ -45,7 +45,7 @@ func TestRestoreKeepsARevocationThatAReaderOfTheNextLogIsMissing(t *testing.T) {
 	}
 }
 
-// The backup ends at size 1, with the cosignature of mirror 1. A later policy needs that of mirror 4, which holds size 2.
+// The backup ends at size 1, with the cosignature of mirror 1. A later policy needs that of mirror 4, which stores size 2.
 func TestArchiveLeavesNoLogBelowTheMirrors(t *testing.T) {
 	replacementTime := time.Now().Add(day)
 	cluster, shard := startArchivedCluster(t, sequencertest.Options{MirrorCount: 6, Configure: func(config *sequencer.Config) {

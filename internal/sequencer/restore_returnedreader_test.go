@@ -13,7 +13,7 @@ import (
 )
 
 // returnReaderAfterMove starts reader 1 on a disk with the revocations of orders 0 to 2 of log 1, after log 2 has a
-// certified entry. The sequencer lacks that of order 2.
+// certified entry. The sequencer is missing that of order 2.
 func returnReaderAfterMove(t *testing.T) (cluster *sequencertest.Cluster, shard *sequencertest.Shard) {
 	cluster, shard = startCluster(t, sequencertest.Options{})
 	cluster.StepClock(time.Hour - time.Duration(cluster.Now().UnixNano())%time.Hour) // No landmark interval ends during the test.

@@ -14,7 +14,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// failingTransport answers with statusCode for each URL that matches.
+// failingTransport responds with statusCode for each URL that matches.
 type failingTransport struct {
 	statusCode int
 	matches    func(url string) bool

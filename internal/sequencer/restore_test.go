@@ -223,7 +223,7 @@ func TestLostLandmarkNumbersAreNotUsedAgain(t *testing.T) {
 	cluster.WaitForCheckpoint(1, 3, cluster.Readers...)
 	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
 	if proof := proveLandmark(cluster, last); proof.Ready || !proof.IsUnobtainable {
-		t.Errorf("the landmark proof of %s is %+v, expected a final refusal", last.Serial.Describe(), proof)
+		t.Errorf("the landmark proof of %s is %+v, expected a final rejection", last.Serial.Describe(), proof)
 	}
 }
 
@@ -307,7 +307,7 @@ func TestAbandonedLogEndsAlikeEverywhere(t *testing.T) {
 	}
 }
 
-// prunedTileTransport answers as mirrors do that have pruned the first tile.
+// prunedTileTransport responds as mirrors do that have pruned the first tile.
 type prunedTileTransport struct{}
 
 func (prunedTileTransport) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -18,17 +18,17 @@ import (
 
 const (
 	// lateResponseTimeout is how long the check waits for the remaining nodes once a quorum of mirrors has
-	// answered. Later answers are still examined, and can still halt the sequencer.
+	// responded. Later responses are still examined, and can still halt the sequencer.
 	lateResponseTimeout = 250 * time.Millisecond
-	// lateQueryInterval paces the queries to nodes that have not answered when the check passes.
+	// lateQueryInterval paces the queries to nodes that have not responded when the check passes.
 	lateQueryInterval = 2 * time.Second
 )
 
-// rollbackDetector keeps a leader from signing or answering on the basis of a state that has lost committed commands, which
+// rollbackDetector keeps a leader from signing or responding on the basis of a state that has lost committed commands, which
 // Raft cannot notice if all replicas return with old disks. It compares the state with what mirrors and readers have, and commits
 // a halt if one of them is ahead. It has three parts:
 //
-//   - historyCheck runs once in each history of the Raft group. Until it passes, the leader signs nothing and gives no final answer.
+//   - historyCheck runs once in each history of the Raft group. Until it passes, the leader signs nothing and gives no final response.
 //   - rollbackCheck runs at the start of each leadership. Until it passes, the leader appends, certifies and revokes nothing.
 //   - mirrorClaims examines the pending sizes in the responses to uploads, at any time. The leader starts nothing meanwhile.
 //
@@ -91,24 +91,24 @@ func (d *rollbackDetector) proposeChecked(c *state.Command, done func(any, error
 }
 
 // rollbackCheck looks for proof that the whole group has lost committed state, which Raft cannot
-// detect. Every certified checkpoint is on a quorum of mirrors, and so on one of those that answer.
+// detect. Every certified checkpoint is on a quorum of mirrors, and so on one of those that respond.
 type rollbackCheck struct {
-	answered           []bool        // the mirrors whose checkpoint is a prefix of the log
-	mirrorErrors       []error       // parallel to answered: why a mirror has not answered
-	pendingCount       int           // nodes that have neither answered nor failed yet
-	contradictionCount int           // answers that may contradict the state, pending a linearizable read or the archive
-	quorumTime         time.Duration // when a quorum had answered; 0 before
+	hasResponded       []bool        // the mirrors whose checkpoint is a prefix of the log
+	mirrorErrors       []error       // parallel to hasResponded: why a mirror has not responded
+	pendingCount       int           // nodes that have neither responded nor failed yet
+	contradictionCount int           // responses that may contradict the state, pending a linearizable read or the archive
+	quorumTime         time.Duration // when a quorum had responded; 0 before
 	largestSize        uint64        // of the mirrors' checkpoints
 	minCRLNumber       uint64        // see skipCRLNumbers
 	task               leadertask.Task
 	passed             bool
 
-	cosignatures []datedCosignature // parallel to answered; zero unless the checkpoint has uncertified entries
+	cosignatures []datedCosignature // parallel to hasResponded; zero unless the checkpoint has uncertified entries
 }
 
-// startRollbackCheck queries every mirror and reader until it answers.
+// startRollbackCheck queries every mirror and reader until it responds.
 func (d *rollbackDetector) startRollbackCheck() {
-	d.check.answered = make([]bool, len(d.config.Mirrors))
+	d.check.hasResponded = make([]bool, len(d.config.Mirrors))
 	d.check.mirrorErrors = make([]error, len(d.config.Mirrors))
 	d.check.cosignatures = make([]datedCosignature, len(d.config.Mirrors))
 	for i, isQueried := range d.isQueried {
@@ -172,7 +172,7 @@ func (d *rollbackDetector) queryMirror(index int, done func(error)) {
 		}
 		d.checkResponse(findContradiction, func(err error) {
 			if err == nil {
-				d.check.answered[index], d.check.largestSize = true, max(d.check.largestSize, tree.Size)
+				d.check.hasResponded[index], d.check.largestSize = true, max(d.check.largestSize, tree.Size)
 				d.recordCosignature(index, checkpoint)
 			}
 			done(err)
@@ -210,17 +210,17 @@ func (d *rollbackDetector) queryReader(index int, done func(error)) {
 	})
 }
 
-// skipCRLNumbers makes the next CRLs and revocation list follow a number that a reader holds, if the state has lost it.
-func (d *rollbackDetector) skipCRLNumbers(held uint64) {
-	// The reader may lack the last numbers. The clock covers those, unless the numbers are ahead of it.
+// skipCRLNumbers makes the next CRLs and revocation list follow a number that a reader stores, if the state has lost it.
+func (d *rollbackDetector) skipCRLNumbers(stored uint64) {
+	// The reader may be missing the last numbers. The clock covers those, unless the numbers are ahead of it.
 	const margin = 1_000_000
-	if held <= d.state.GetCRLNumber() {
+	if stored <= d.state.GetCRLNumber() {
 		return
 	}
-	if int64(held) > d.loop.Now().UnixMilli() {
-		held += margin
+	if int64(stored) > d.loop.Now().UnixMilli() {
+		stored += margin
 	}
-	d.check.minCRLNumber = max(d.check.minCRLNumber, held+1)
+	d.check.minCRLNumber = max(d.check.minCRLNumber, stored+1)
 }
 
 // checkMirrorCheckpoint halts the sequencer if checkpoint, which may be nil, contradicts its state.
@@ -240,52 +240,52 @@ func (d *rollbackDetector) checkMirrorCheckpoint(mirror Mirror, logNumber uint16
 }
 
 // checkTree is checkPrefix for a tree of any log.
-func (d *rollbackDetector) checkTree(holder string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
+func (d *rollbackDetector) checkTree(nodeName string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
 	if logNumber > d.log.Number {
-		return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, d.log.Number), nil
+		return fmt.Sprintf("%s holds log %d, but the current log is %d", nodeName, logNumber, d.log.Number), nil
 	} else if logNumber < d.log.Number {
-		return d.checkClosedTree(holder, logNumber, size, root)
+		return d.checkClosedTree(nodeName, logNumber, size, root)
 	}
-	return d.checkPrefix(holder, size, root)
+	return d.checkPrefix(nodeName, size, root)
 }
 
 // checkPrefix returns how a checkpoint of the CA contradicts the current log, or "".
-func (d *rollbackDetector) checkPrefix(holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
+func (d *rollbackDetector) checkPrefix(nodeName string, size uint64, root mtc.Hash) (contradiction string, err error) {
 	if logSize := d.state.GetCurrentLog().Size; size > logSize {
-		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d has %d entries", holder, size, d.log.Number, logSize), nil
+		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d has %d entries", nodeName, size, d.log.Number, logSize), nil
 	}
 	if d.log.Tiles.IsRootArchived(size) {
-		d.checkArchivedPrefix(holder, size, root)
+		d.checkArchivedPrefix(nodeName, size, root)
 		return "", nil
 	}
-	return compareRoot(d.log, holder, size, root)
+	return compareRoot(d.log, nodeName, size, root)
 }
 
-// checkArchivedPrefix compares a root off the loop, until the archive answers. Only a size beyond the
+// checkArchivedPrefix compares a root off the loop, until the archive responds. Only a size beyond the
 // published one delays the checks: a conflict below it is a fork that has already been cosigned.
-func (d *rollbackDetector) checkArchivedPrefix(holder string, size uint64, root mtc.Hash) {
-	log, heldCount := d.log, int(countTrue(size > d.state.GetPublishedSize()))
-	d.check.contradictionCount += heldCount
+func (d *rollbackDetector) checkArchivedPrefix(nodeName string, size uint64, root mtc.Hash) {
+	log, blockingCount := d.log, int(countTrue(size > d.state.GetPublishedSize()))
+	d.check.contradictionCount += blockingCount
 	d.RunWithRetries(func(retry func(time.Duration)) {
-		leadertask.RunOffLoop(d.Runner, func() (string, error) { return compareRoot(log, holder, size, root) },
+		leadertask.RunOffLoop(d.Runner, func() (string, error) { return compareRoot(log, nodeName, size, root) },
 			func(error) { retry(lateQueryInterval) },
 			func(contradiction string) {
-				d.check.contradictionCount -= heldCount
+				d.check.contradictionCount -= blockingCount
 				d.checkResponse(func() (string, error) { return contradiction, nil }, func(error) { d.advanceLeader() })
 			})
 	})
 }
 
-func compareRoot(log *logstore.Log, holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
+func compareRoot(log *logstore.Log, nodeName string, size uint64, root mtc.Hash) (contradiction string, err error) {
 	if err = log.VerifyRoot(size, root); errors.Is(err, tilestore.ErrConflict) {
-		return fmt.Sprintf("%s holds a checkpoint of size %d that is not a prefix of log %d", holder, size, log.Number), nil
+		return fmt.Sprintf("%s holds a checkpoint of size %d that is not a prefix of log %d", nodeName, size, log.Number), nil
 	} else if errors.Is(err, tilestore.ErrPruned) {
 		return "", nil // The checkpoint is older than anything that a rollback could have lost.
 	}
 	return "", err
 }
 
-// checkReaderHead returns how a reader's head contradicts the state, or "". What a reader holds of
+// checkReaderHead returns how a reader's head contradicts the state, or "". What a reader stores of
 // a closed log does not matter, because the sequencer signs nothing more for it.
 func (d *rollbackDetector) checkReaderHead(head *sequencerapi.Head) (contradiction string, err error) {
 	logNumber := int(d.log.Number)
@@ -356,10 +356,10 @@ func (d *rollbackDetector) commitHalt(logNumber uint16, reason string, done func
 	}
 }
 
-// advanceRollbackCheck passes the check with a linearizable read after the answers.
+// advanceRollbackCheck passes the check with a linearizable read after the responses.
 func (d *rollbackDetector) advanceRollbackCheck() {
 	check, now := &d.check, d.loop.Monotonic()
-	if !d.config.hasQuorum(check.answered, d.loop.Now()) {
+	if !d.config.hasQuorum(check.hasResponded, d.loop.Now()) {
 		return
 	}
 	if check.quorumTime == 0 {

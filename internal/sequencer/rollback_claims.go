@@ -20,7 +20,7 @@ import (
 type mirrorClaims struct {
 	// openCount is the number of claims under examination. The leader starts nothing while it is positive.
 	openCount int
-	// withdrawnSizes holds, by mirror index, the last claim that was examined. Repeating it delays no round.
+	// withdrawnSizes contains, by mirror index, the last claim that was examined. Repeating it delays no round.
 	withdrawnSizes map[int]uint64
 }
 

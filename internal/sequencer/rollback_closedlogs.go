@@ -9,7 +9,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// A backup may hold a move to the next log that its group never committed, or lost before any other node saw it. The
+// A backup may contain a move to the next log that its group never committed, or lost before any other node saw it. The
 // closed log may then have grown. So the history check includes that log, and a contradiction in it opens it again.
 
 // comparedEventCount is the number of a closed log's last events that are compared with each reader's.
@@ -31,17 +31,17 @@ func (d *rollbackDetector) isClosedAfterHalt(logNumber uint16) bool {
 }
 
 // checkClosedTree is checkPrefix for a closed log.
-func (d *rollbackDetector) checkClosedTree(holder string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
+func (d *rollbackDetector) checkClosedTree(nodeName string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
 	sizes, log := d.state.GetLog(logNumber), d.state.GetStore(logNumber)
 	switch end := max(sizes.Seal.Size, sizes.CertifiedSize); {
 	case logNumber < d.getFirstCheckedLog():
 		return "", nil
 	case size > end:
-		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d was closed at size %d", holder, size, logNumber, end), nil
+		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d was closed at size %d", nodeName, size, logNumber, end), nil
 	case log.Tiles.IsRootArchived(size) && size <= sizes.CertifiedSize: // A conflict there has already been cosigned.
 		return "", nil
 	}
-	return compareRoot(log, holder, size, root)
+	return compareRoot(log, nodeName, size, root)
 }
 
 // compareClosedLogs compares the closed logs from logNumber on with those of reader, whose head is head.
@@ -59,9 +59,9 @@ func (d *rollbackDetector) compareClosedLogs(reader rpc.Caller, head *sequencera
 			next()
 		}
 	}
-	held, end := head.Logs[logNumber-1], min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))
+	stored, end := head.Logs[logNumber-1], min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))
 	start := max(min(end, d.state.GetLog(logNumber).EventEnd), sequencerapi.GetFirstEvent(logNumber)+comparedEventCount) - comparedEventCount
-	d.checkLogResponse(logNumber, func() (string, error) { return d.checkClosedTree("a reader", logNumber, held.Size, held.Root) }, continueWith(func() {
+	d.checkLogResponse(logNumber, func() (string, error) { return d.checkClosedTree("a reader", logNumber, stored.Size, stored.Root) }, continueWith(func() {
 		d.compareClosedEvents(reader, logNumber, start, end, continueWith(func() { d.compareClosedLogs(reader, head, logNumber+1, done) }))
 	}))
 }
@@ -72,34 +72,34 @@ func (d *rollbackDetector) compareClosedEvents(reader rpc.Caller, logNumber uint
 		done(nil)
 		return
 	}
-	sequencerapi.FetchEvents.Go(reader, &sequencerapi.EventsRequest{Start: start, End: end}, 2*sequencerapi.LongPollTimeout, func(held *sequencerapi.EventList, err error) {
+	sequencerapi.FetchEvents.Go(reader, &sequencerapi.EventsRequest{Start: start, End: end}, 2*sequencerapi.LongPollTimeout, func(stored *sequencerapi.EventList, err error) {
 		d.Post(func() {
 			if err != nil {
 				done(err)
 				return
 			}
-			d.checkLogResponse(logNumber, func() (string, error) { return d.checkClosedEvents(logNumber, held) }, func(err error) {
+			d.checkLogResponse(logNumber, func() (string, error) { return d.checkClosedEvents(logNumber, stored) }, func(err error) {
 				if err != nil {
 					done(err)
 					return
 				}
-				d.compareClosedEvents(reader, logNumber, held.Next, end, done)
+				d.compareClosedEvents(reader, logNumber, stored.Next, end, done)
 			})
 		})
 	})
 }
 
-func (d *rollbackDetector) checkClosedEvents(logNumber uint16, held *sequencerapi.EventList) (contradiction string, err error) {
-	if len(held.Events) == 0 || logNumber < d.getFirstCheckedLog() {
+func (d *rollbackDetector) checkClosedEvents(logNumber uint16, stored *sequencerapi.EventList) (contradiction string, err error) {
+	if len(stored.Events) == 0 || logNumber < d.getFirstCheckedLog() {
 		return "", nil
 	}
-	own, err := state.ListEvents(d.replica.State(), held.Events[0].Position, held.Next)
+	own, err := state.ListEvents(d.replica.State(), stored.Events[0].Position, stored.Next)
 	if err != nil {
 		return "", err
 	}
-	differing, _ := sequencerapi.FindDifference(own.Events, held.Events)
-	if differing != nil || held.Events[len(held.Events)-1].Position >= d.state.GetLog(logNumber).EventEnd {
-		return fmt.Sprintf("a reader holds landmarks or revocations that the closed log %d lacks", logNumber), nil
+	differing, _ := sequencerapi.FindDifference(own.Events, stored.Events)
+	if differing != nil || stored.Events[len(stored.Events)-1].Position >= d.state.GetLog(logNumber).EventEnd {
+		return fmt.Sprintf("a reader holds landmarks or revocations that the closed log %d is missing", logNumber), nil
 	}
 	return "", nil
 }

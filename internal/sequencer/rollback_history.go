@@ -28,7 +28,7 @@ var (
 	errUnsealedSize = errors.New("the sequencer has not sealed that size")
 )
 
-// historyCheck rules out that the group ever had a later state. Until then the leader signs nothing and gives no final answer.
+// historyCheck rules out that the group ever had a later state. Until then the leader signs nothing and gives no final response.
 //
 // The Raft group starts a history whenever it may have lost commands, and no restore repeats a history's ID. So each history
 // is checked once, and the result is committed as state.CheckedHistoryID. A change of leader or a rolling restart needs no check.
@@ -44,7 +44,7 @@ type historyCheck struct {
 	detector *rollbackDetector
 
 	// mirrorErrors and readerErrors are parallel to the configured nodes. An element is errNoResponse until the first
-	// query has ended, and nil once the node has answered for all logs.
+	// query has ended, and nil once the node has responded for all logs.
 	mirrorErrors, readerErrors []error
 	closedLogsCompared         []bool         // parallel to readerErrors
 	hasEmptyReader             bool           // it may have lost its disk
@@ -192,7 +192,7 @@ func (h *historyCheck) advance() {
 	}
 }
 
-// restoreSeal commits the lost seal of a mirror's checkpoint or of a record, so that no restarted mirror gets a floor below it.
+// restoreSeal commits the lost seal of a mirror's checkpoint or of a record, so that no restarted mirror gets a minimum position below it.
 func (h *historyCheck) restoreSeal(size uint64) {
 	d := h.detector
 	d.StartTask(&h.sealTask, "restore seal", func(finish func(error)) {
@@ -202,22 +202,22 @@ func (h *historyCheck) restoreSeal(size uint64) {
 	})
 }
 
-// hasMirrorQuorum reports whether a quorum of mirrors has answered. Every certified checkpoint is on one of them.
+// hasMirrorQuorum reports whether a quorum of mirrors has responded. Every certified checkpoint is on one of them.
 func (h *historyCheck) hasMirrorQuorum() bool {
 	d := h.detector
-	answered := make([]bool, len(h.mirrorErrors))
+	hasResponded := make([]bool, len(h.mirrorErrors))
 	for i, err := range h.mirrorErrors {
-		answered[i] = err == nil && d.isQueried[i]
+		hasResponded[i] = err == nil && d.isQueried[i]
 	}
-	return d.config.hasQuorum(answered, d.loop.Now())
+	return d.config.hasQuorum(hasResponded, d.loop.Now())
 }
 
-// hasReadersAndQuorum reports whether every reader and a quorum of mirrors have answered.
+// hasReadersAndQuorum reports whether every reader and a quorum of mirrors have responded.
 func (h *historyCheck) hasReadersAndQuorum() bool {
 	return errors.Join(h.readerErrors...) == nil && h.hasMirrorQuorum()
 }
 
-// listAwaitedNodes returns the nodes whose answers the check lacks, each with its error.
+// listAwaitedNodes returns the nodes whose responses the check is missing, each with its error.
 func (h *historyCheck) listAwaitedNodes() (nodes []string) {
 	d := h.detector
 	isConfirmed, isWaiting := h.isConfirmed(), d.loop.Monotonic()-d.startTime < confirmedHistoryTimeout
@@ -261,13 +261,13 @@ func (h *historyCheck) describeWait() string {
 // recordedSeal is a seal record that the rollback check has found.
 type recordedSeal struct {
 	sequencerapi.SealedTree
-	holder string
+	nodeName string
 }
 
 // addSeal keeps tree for checkRecordedSeals.
-func (h *historyCheck) addSeal(holder string, tree sequencerapi.SealedTree) {
+func (h *historyCheck) addSeal(nodeName string, tree sequencerapi.SealedTree) {
 	if h.isNeeded && !slices.ContainsFunc(h.seals, func(seal recordedSeal) bool { return seal.SealedTree == tree }) {
-		h.seals = append(h.seals, recordedSeal{tree, holder})
+		h.seals = append(h.seals, recordedSeal{tree, nodeName})
 	}
 }
 
@@ -283,10 +283,10 @@ func (h *historyCheck) checkRecordedSeals() {
 			continue
 		}
 		d.checkLogResponse(seal.LogNumber, func() (string, error) {
-			return d.checkTree("the seal record of "+seal.holder, seal.LogNumber, seal.Size, seal.Root)
+			return d.checkTree("the seal record of "+seal.nodeName, seal.LogNumber, seal.Size, seal.Root)
 		}, func(err error) {
 			if err != nil {
-				h.addSeal(seal.holder, seal.SealedTree)
+				h.addSeal(seal.nodeName, seal.SealedTree)
 			} else if seal.LogNumber == d.log.Number {
 				h.recordedSize = max(h.recordedSize, seal.Size)
 			}

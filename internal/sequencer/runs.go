@@ -17,7 +17,7 @@ import (
 func (s *Sequencer) encodeRun(run *sequencerapi.Run) ([]byte, error) {
 	now, err := s.readClock()
 	if err == nil {
-		// With a wrong time the entries would become null entries, whereas the shard keeps those of a refused run.
+		// With a wrong time the entries would become null entries, whereas the shard keeps those of a rejected run.
 		err = checkClockOffset(now, run.Time, "the shard's leader")
 	}
 	if err != nil {
@@ -48,7 +48,7 @@ type runAdmitter struct {
 	leader *leader
 
 	proposedEntryCount uint64 // in runs that are admitted but not applied
-	// unmappedRuns holds each stream's last applied run whose first sequence number got no range. No number of that run
+	// unmappedRuns contains each stream's last applied run whose first sequence number got no range. No number of that run
 	// can claim an entry later. A shard that gets no outcome submits again from its first undecided number.
 	unmappedRuns map[state.StreamID]state.SequenceInterval
 }

@@ -21,7 +21,7 @@ func TestRoundRateFollowsTheLoad(t *testing.T) {
 	for _, test := range []struct{ rate, expectedRoundRate float64 }{
 		{70, 2 + 70.0/entriesPerRound}, {4000, 2 + 4000.0/entriesPerRound}, {10, 2}, {50_000, 20},
 	} {
-		runRounds(&budget, &now, test.rate, 10*time.Second) // The moving average settles.
+		runRounds(&budget, &now, test.rate, 10*time.Second) // The moving average converges.
 		if roundRate := float64(runRounds(&budget, &now, test.rate, 100*time.Second)) / 100; roundRate < 0.98*test.expectedRoundRate || roundRate > 1.02*test.expectedRoundRate {
 			t.Errorf("%v entries/s gave %v rounds/s, expected %v", test.rate, roundRate, test.expectedRoundRate)
 		}

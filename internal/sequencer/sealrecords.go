@@ -21,7 +21,7 @@ const sealRecordTimeout = 2 * time.Second
 // The leader signs a seal only after a reader, or else a quorum of mirrors, has stored a record of it, and a linearizable
 // read has succeeded after that. The read proves that the group still existed when the record did. The history check of
 // any group that replaces it therefore finds the record, however long the signature is delayed (I1). That matters if the
-// WAL archive lacks the seal, because it was suspended or is rolled back too.
+// WAL archive is missing the seal, because it was suspended or is rolled back too.
 type sealRecorder struct {
 	*leadership
 	detector *rollbackDetector
@@ -31,7 +31,7 @@ type sealRecorder struct {
 	failureTime time.Duration
 }
 
-// getRecordedSize returns the size up to which the leader may sign a log. What a mirror holds is signed already.
+// getRecordedSize returns the size up to which the leader may sign a log. What a mirror stores is signed already.
 func (r *sealRecorder) getRecordedSize(logNumber uint16) uint64 {
 	size := max(r.sizes[logNumber], r.state.GetLog(logNumber).CertifiedSize)
 	if logNumber == r.log.Number {

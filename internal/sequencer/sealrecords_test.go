@@ -53,7 +53,7 @@ func redirectReaderCalls(config *sequencer.Config, method uint16, selectTarget f
 	config.ListReaders = func() []rpc.Caller { return readers }
 }
 
-// newConstantCaller returns a caller that answers method with the zero reply, and knows no other method.
+// newConstantCaller returns a caller that responds to method with the zero reply, and knows no other method.
 func newConstantCaller[Request, Reply any](method *rpc.Method[Request, Reply]) rpc.Caller {
 	mux := rpc.NewMux()
 	method.Handle(mux, func(_ *Request, reply func(*Reply, error)) { reply(new(Reply), nil) })
@@ -65,7 +65,7 @@ func loseSealRecords(config *sequencer.Config) {
 	redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), func(rpc.Caller) rpc.Caller { return newConstantCaller(sequencerapi.RecordSeal) })
 }
 
-// rejectSealsOnMirrors makes the mirrors answer as those that implement only tlog-mirror.
+// rejectSealsOnMirrors makes the mirrors respond as those that implement only tlog-mirror.
 func rejectSealsOnMirrors(config *sequencer.Config) {
 	for i, mirror := range config.Mirrors {
 		config.Mirrors[i].Transport = notFoundTransport{mirror.Transport, func(request *mirrorclient.Request) bool { return request.Path == mirrorapi.PathAddSeal }}

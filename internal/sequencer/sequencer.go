@@ -60,7 +60,7 @@ type Sequencer struct {
 	syncing    bool
 	syncedSize uint64 // the size of the current log when the last background Sync began
 	repairing  bool
-	// prefersReaders alternates after a failed repair, so that silent or useless sources hide no other.
+	// prefersReaders alternates after a failed repair, so that unresponsive or useless sources hide no other.
 	prefersReaders bool
 
 	changePosted bool
@@ -113,7 +113,7 @@ func (s *Sequencer) loadIdentity() (err error) {
 	return err
 }
 
-// Replica returns the Raft replica, for OverrideFloor and TransferLeadership.
+// Replica returns the Raft replica, for OverrideRestartRule and TransferLeadership.
 func (s *Sequencer) Replica() *raftgroup.Replica { return s.replica }
 
 // GetMaxLogNumber returns the last log number that the CA certificate allows. It may be called from any goroutine.
@@ -131,7 +131,7 @@ func (s *Sequencer) Stop() error {
 	return s.closeStore()
 }
 
-// Close hands over leadership and stops the replica. It must not be called on the loop.
+// Close transfers leadership and stops the replica. It must not be called on the loop.
 func (s *Sequencer) Close() error {
 	err := s.replica.Close()
 	stopped := make(chan error)

@@ -52,7 +52,7 @@ func TestStaleReaderServesOnlyRevocationsAndSignedData(t *testing.T) {
 	waitForCRLEntry(t, cluster, orders[0])
 	sequencertest.StopNodes(cluster.Replicas...)
 	caller := cluster.Dial(rpc.RoleFrontend, reader)
-	cluster.WaitUntil("the reader refuses to answer from stale state", func() bool {
+	cluster.WaitUntil("the reader declines to respond from stale state", func() bool {
 		_, statusError := readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: orders[1].Serial}, time.Second)
 		_, keysError := readerapi.ListBlockedKeys.Call(caller, &readerapi.BlockedKeysRequest{}, time.Second)
 		return errors.Is(statusError, rpc.ErrUnavailable) && errors.Is(keysError, rpc.ErrUnavailable)

@@ -95,7 +95,7 @@ func (a raftAdapter) RenameExternal(suffix string) error {
 	return durablefile.RenameWithSuffix(a.config.Tiles.FS, a.config.Tiles.Directory, suffix)
 }
 
-// classifyStoreError lets a replica whose log is damaged, differs from the committed one, or is pruned
+// classifyStoreError lets a replica whose log is corrupt, differs from the committed one, or is pruned
 // beyond its state, discard its disk and copy that of a healthy majority. One that needs the archive tries again.
 func classifyStoreError(err error) error {
 	if errors.Is(err, tilestore.ErrCorrupt) || errors.Is(err, tilestore.ErrConflict) || errors.Is(err, tilestore.ErrPruned) {
@@ -186,7 +186,7 @@ func (s *Sequencer) cancelDownload() {
 	}
 }
 
-// maintainStore repairs damaged files, and compresses and writes new entries off the loop before
+// maintainStore repairs corrupt files, and compresses and writes new entries off the loop before
 // so many accumulate that an append does it on the loop.
 func (s *Sequencer) maintainStore() {
 	store := s.Store()

@@ -10,7 +10,7 @@ import (
 
 const supplementInterval = time.Second
 
-// checkpointSupplements holds published checkpoints with cosignatures that arrived after their round. The last
+// checkpointSupplements contains published checkpoints with cosignatures that arrived after their round. The last
 // checkpoint of a closed or idle log needs them once a mirror is replaced. They are not replicated: each leader
 // collects them again, and readers store them.
 type checkpointSupplements struct {
@@ -28,7 +28,7 @@ func (s *checkpointSupplements) getPublishedNote(logNumber uint16, published *se
 	return published.Checkpoint
 }
 
-// advance adds all known cosignatures to each published checkpoint that lacks a quorum of a current policy.
+// advance adds all known cosignatures to each published checkpoint that has no quorum of a current policy.
 // getLastRound returns the last round of a log, or nil.
 func (s *checkpointSupplements) advance(getLastRound func(logNumber uint16) *round) {
 	if s.loop.Monotonic() < s.notBefore {

@@ -164,18 +164,18 @@ func TestRollbackWithTheArchiveHaltsForAnyNodeThatIsAhead(t *testing.T) {
 			issueFirstCertificate(cluster, shard)
 			rollBack := backUp(cluster.Replicas...)
 			waitForArchive(cluster)
-			oldStore, revoked, holder := archive.current.Load().Clone(), shard.Orders[0], cluster.Readers[0]
+			oldStore, revoked, reader := archive.current.Load().Clone(), shard.Orders[0], cluster.Readers[0]
 			sequencertest.StopNodes(cluster.Readers[1])
 			revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial})
-			cluster.WaitUntil("the reader has the revocation", func() bool { return isRevokedOnReader(cluster, holder, revoked.Serial) })
+			cluster.WaitUntil("the reader has the revocation", func() bool { return isRevokedOnReader(cluster, reader, revoked.Serial) })
 			sequencertest.StopNodes(cluster.Replicas...)
-			holder.SetIsolated(isReaderLate)
+			reader.SetIsolated(isReaderLate)
 			sequencertest.StartNodes(cluster.Readers[1])
 			oldStore.Restart()
 			archive.current.Store(oldStore)
 			if rollBack(); isReaderLate {
 				cluster.WaitForLeader()
-				holder.SetIsolated(false)
+				reader.SetIsolated(false)
 			}
 			recoverFromHalt(t, cluster, "landmarks or revocations")
 			checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))

@@ -41,7 +41,7 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 	if status := f.shard.replica.Status(); status.Leader || !strings.HasSuffix(status.Reason, raftgroup.OverrideAdvice) {
 		t.Fatalf("the status is %+v, expected a request for an override", status)
 	}
-	f.shard.replica.OverrideFloor()
+	f.shard.replica.OverrideRestartRule()
 	for range 2 { // The copy is compared only once.
 		f.environment.Run(5 * time.Second)
 		for number := range byte(3) {
@@ -108,7 +108,7 @@ func TestShardThatRestartsWhileTheSequencerLosesALogWaitsForOverride(t *testing.
 	f.lostLogNumber = 2
 	requireServingAfterRestart(false)
 	requireServingAfterRestart(false)
-	f.shard.replica.OverrideFloor()
+	f.shard.replica.OverrideRestartRule()
 	f.environment.Run(5 * time.Second)
 	requireServingAfterRestart(true)
 }

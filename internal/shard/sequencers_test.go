@@ -88,7 +88,7 @@ func TestHistoryCheckCoversEveryCA(t *testing.T) {
 				t.Fatalf("the status is %+v, expected a request for an override", status)
 			}
 			f.positionError, f.second.withholdsOutcomes = nil, true
-			f.shard.replica.OverrideFloor()
+			f.shard.replica.OverrideRestartRule()
 			f.environment.Run(5 * time.Second)
 			order, _ := f.finalizeForCA("a.test", 1)
 			position := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State.Finalization.Position

@@ -39,7 +39,7 @@ type layers struct {
 	files  *fileSet
 }
 
-// keyBounds holds for each table a key that is not below any of its keys, or nil if it has none.
+// keyBounds contains for each table a key that is not below any of its keys, or nil if it has none.
 type keyBounds [256][]byte
 
 // excludes reports whether there is no key from lower on in its table. It is false for nil bounds.
@@ -52,7 +52,7 @@ func (b *keyBounds) excludes(lower []byte) bool {
 type Buffer struct {
 	db      *pebble.DB
 	options *pebble.Options
-	// directory holds the files of a flush until they are ingested.
+	// directory contains the files of a flush until they are ingested.
 	directory string
 	catalog   fileCatalog
 	layers    atomic.Pointer[layers]

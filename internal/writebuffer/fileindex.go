@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// errUseDatabase means that only Pebble can answer a lookup.
+// errUseDatabase means that only Pebble can serve a lookup.
 var errUseDatabase = errors.New("the lookup needs the database")
 
 // maxCandidateBlocks bounds the blocks that one lookup reads because their abbreviated separators are equal.

@@ -16,7 +16,7 @@ import (
 // lookups read Pebble's files directly, at under half of the cost (journal/shard-point-reads.md).
 //
 // Only a flush changes the contents of the database. The files that it had at any instant since the last flush therefore contain
-// exactly its present keys, whatever compactions have done since. Pebble answers every lookup that those files cannot: one that meets
+// exactly its present keys, whatever compactions have done since. Pebble serves every lookup that those files cannot: one that meets
 // a deleted range, a replaced file, a limit below, or any error, which Pebble then reports.
 
 // maxIndexBytes bounds the loaded indexes, as does half of Pebble's limit of open files. Renewing 20 million certificates needs about 100 MiB.
@@ -56,7 +56,7 @@ type fileCatalog struct {
 }
 
 // listFiles returns the present files of db, and closes those of earlier sets that it no longer has. The result is nil, so that
-// Pebble answers all lookups, if a compaction has deleted a file during the listing.
+// Pebble serves all lookups, if a compaction has deleted a file during the listing.
 func (c *fileCatalog) listFiles(db *pebble.DB) *fileSet {
 	levels, err := db.SSTables()
 	if err != nil {
@@ -117,7 +117,7 @@ func (s *fileSet) addRun(run []*storedFile) {
 	}
 }
 
-// findValue returns the value of key, or nil. Any error means that Pebble must answer.
+// findValue returns the value of key, or nil. Any error means that Pebble must serve the lookup.
 func (s *fileSet) findValue(key []byte) ([]byte, error) {
 	for _, run := range s.runs[key[0]] {
 		i, _ := slices.BinarySearchFunc(run, key, func(file *storedFile, key []byte) int { return bytes.Compare(file.largest, key) })

@@ -80,7 +80,7 @@ func TestFilesServeLookupsLikeTheDatabase(t *testing.T) {
 				}
 			}
 			if divisor == 1 && directCount != keyCount {
-				t.Fatalf("round %d: the files have answered %d lookups, expected all %d", round, directCount, keyCount)
+				t.Fatalf("round %d: the files have served %d lookups, expected all %d", round, directCount, keyCount)
 			}
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	// A table with less than this fraction of a full buffer is small. Pebble merges only files that overlap, so
 	// appending each flush of a small table would leave more files than can stay open.
 	smallTableFraction = 64
-	// Large records compress badly in small blocks, so theirs grow beyond the database's size to hold minBlockRecords.
+	// Large records compress badly in small blocks, so theirs grow beyond the database's size to contain minBlockRecords.
 	minBlockRecords, maxBlockBytes = 32, 4 << 10
 )
 

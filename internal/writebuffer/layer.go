@@ -14,7 +14,7 @@ const (
 	bytesPerBucket = 128
 )
 
-// table holds the records whose keys start with one byte. It has its own chunks, so that a flush of small
+// table contains the records whose keys start with one byte. It has its own chunks, so that a flush of small
 // records in random order stays within the processor's cache.
 type table struct {
 	addresses []address // ascending, as their sequences are
@@ -43,7 +43,7 @@ func findDeletion(deletions []deletion, key []byte, sequence uint32) *deletion {
 	return nil
 }
 
-// layer holds the writes between two flushes, up to 4 GiB. It has one writer at a time.
+// layer contains the writes between two flushes, up to 4 GiB. It has one writer at a time.
 type layer struct {
 	seed maphash.Seed
 	// mutex guards the other fields. Their slices only grow, so a reader copies them and releases it.

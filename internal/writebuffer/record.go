@@ -16,7 +16,7 @@ const (
 	kindSet recordKind = iota
 	kindInsert
 	kindDelete
-	// kindRevert is a Delete of a key that the layer's first write to it has inserted, so older data lacks the key.
+	// kindRevert is a Delete of a key that the layer's first write to it has inserted, so older data is missing the key.
 	kindRevert
 )
 
@@ -43,7 +43,7 @@ func (r *record) encode(dst []byte) {
 	copy(dst[headerBytes+copy(dst[headerBytes:], r.key):], r.value)
 }
 
-// chunkList holds encoded records, which never change, and which the garbage collector need not examine.
+// chunkList contains encoded records, which never change, and which the garbage collector need not examine.
 type chunkList [][]byte
 
 func (c chunkList) readRecord(a address) record {

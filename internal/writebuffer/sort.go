@@ -15,7 +15,7 @@ const (
 	minRadixSortCount = 32
 )
 
-// sortItem holds the bytes of a key after its first, up to inlineKeyBytes, so that few comparisons read the record.
+// sortItem contains the bytes of a key after its first, up to inlineKeyBytes, so that few comparisons read the record.
 type sortItem struct {
 	words     [inlineWordCount]uint64
 	keyLength uint32

@@ -12,7 +12,7 @@ type View struct {
 	layers [2]layerView // the newer first
 	bounds *keyBounds   // of Flushed, or nil
 	files  *fileSet     // of the database below layers, or nil
-	// Flushed lacks some of the view's writes and deletions.
+	// Flushed is missing some of the view's writes and deletions.
 	Flushed pebble.Reader
 }
 

@@ -33,7 +33,7 @@ type AccountRecord struct {
 	Position CopyPosition
 }
 
-// AccountBatch holds records of the state at Position, in a stored command.
+// AccountBatch contains records of the state at Position, in a stored command.
 type AccountBatch struct {
 	Shard    uint16
 	Position CopyPosition
@@ -53,7 +53,7 @@ type AccountsRequest struct {
 	StartKey []byte
 }
 
-// AccountPage holds records in the order of their keys. NextKey is the next request's StartKey, or empty at the end.
+// AccountPage contains records in the order of their keys. NextKey is the next request's StartKey, or empty at the end.
 type AccountPage struct {
 	Records []AccountRecord
 	NextKey []byte

@@ -1,5 +1,5 @@
 // Package sequencerapi declares the sequencer's RPC methods and the records that it publishes.
-// Every method is idempotent. Unless its comment says otherwise, only the leader answers it.
+// Every method is idempotent. Unless its comment says otherwise, only the leader serves it.
 package sequencerapi
 
 import (
@@ -86,7 +86,7 @@ type AwaitCertifiedRequest struct {
 	FirstSequence uint64
 }
 
-// AwaitCertifiedReply holds spans with consecutive sequence numbers from FirstSequence.
+// AwaitCertifiedReply contains spans with consecutive sequence numbers from FirstSequence.
 type AwaitCertifiedReply struct {
 	Spans []Span
 }

@@ -4251,6 +4251,96 @@ func (z RangeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "OmittedNodes"
+	o = append(o, 0x83, 0xac, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OmittedNodes)))
+	for za0001 := range z.OmittedNodes {
+		o = msgp.AppendString(o, z.OmittedNodes[za0001])
+	}
+	// string "CloseLog"
+	o = append(o, 0xa8, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x4c, 0x6f, 0x67)
+	o = msgp.AppendUint16(o, z.CloseLog)
+	// string "DismissClaim"
+	o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6d, 0x69, 0x73, 0x73, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+	o = msgp.AppendBool(o, z.DismissClaim)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "OmittedNodes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmittedNodes")
+				return
+			}
+			if cap(z.OmittedNodes) >= int(zb0002) {
+				z.OmittedNodes = (z.OmittedNodes)[:zb0002]
+			} else {
+				z.OmittedNodes = make([]string, zb0002)
+			}
+			for za0001 := range z.OmittedNodes {
+				z.OmittedNodes[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OmittedNodes", za0001)
+					return
+				}
+			}
+		case "CloseLog":
+			z.CloseLog, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseLog")
+				return
+			}
+		case "DismissClaim":
+			z.DismissClaim, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DismissClaim")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RecoveryRequest) Msgsize() (s int) {
+	s = 1 + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.OmittedNodes {
+		s += msgp.StringPrefixSize + len(z.OmittedNodes[za0001])
+	}
+	s += 9 + msgp.Uint16Size + 13 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RenewalSchedule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4

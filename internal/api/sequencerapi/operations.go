@@ -9,7 +9,7 @@ import (
 
 // The methods that replicas call on each other, also on behalf of `mtca admin`.
 var (
-	// ConfirmRoot returns the root that a replica has computed. Every replica answers it.
+	// ConfirmRoot returns the root that a replica has computed. Every replica serves it.
 	ConfirmRoot = rpc.NewMethod[ConfirmRequest, ConfirmReply](220, "sequencer.ConfirmRoot", rpc.RoleSequencer)
 	// RevokeRange publishes a range of revoked serial numbers. It ignores RevokedAt.
 	RevokeRange = rpc.NewMethod[RevokedRange, rpc.Empty](221, "sequencer.RevokeRange", rpc.RoleSequencer)
@@ -30,7 +30,7 @@ type ConfirmRequest struct {
 	Size      uint64
 }
 
-// ConfirmReply holds the root of the requested tree.
+// ConfirmReply contains the root of the requested tree.
 type ConfirmReply struct {
 	Root mtc.Hash
 	Time int64 // the replica's clock in Unix seconds, or 0 if it is not confirmed
@@ -47,7 +47,7 @@ type NextLogRequest struct {
 	IsSalvaged bool
 	// SignedSize is the largest size of the log that the CA is known to have signed. After a halt, it becomes the last seal.
 	SignedSize uint64
-	// MatchesReaders means that a halted sequencer has all that the readers hold of the log.
+	// MatchesReaders means that a halted sequencer has all that the readers store of the log.
 	MatchesReaders bool
 	// ShardCount is the number of shards in the cluster. After a halt, they get ShardPosition.LostLogNumber.
 	ShardCount int
@@ -106,7 +106,7 @@ type RestoreStep struct {
 	ReplacedCertifiedSize uint64
 	// MarkUnclaimed makes some of the entries unclaimed whose batch records were expected but have not come.
 	MarkUnclaimed bool
-	// SealRecord holds unclaimed entries, which the sequencer verifies against its root.
+	// SealRecord contains unclaimed entries, which the sequencer verifies against its root.
 	SealRecord *SealRecord
 	// Pruned skips the entries that the readers have deleted.
 	Pruned *PrunedEntries

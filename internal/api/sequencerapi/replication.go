@@ -21,7 +21,7 @@ var (
 	// FetchRevocationList returns a part of the encoded verify.RevocationList.
 	FetchRevocationList = rpc.NewMethod[RevocationListRequest, RevocationListReply](219, "sequencer.FetchRevocationList", rpc.RoleReader)
 
-	// FetchEntries returns log entries. Every sequencer replica and reader answers it, and the
+	// FetchEntries returns log entries. Every sequencer replica and reader serves it, and the
 	// other fetch methods, from its own disk.
 	FetchEntries = rpc.NewMethod[EntriesRequest, EntriesReply](213, "sequencer.FetchEntries", rpc.RoleSequencer, rpc.RoleReader)
 	// FetchBatches returns batch records.
@@ -29,7 +29,7 @@ var (
 	// FetchEvents returns events.
 	FetchEvents = rpc.NewMethod[EventsRequest, EventList](215, "sequencer.FetchEvents", rpc.RoleReader, rpc.RoleSequencer)
 
-	// RepeatRevocations commits the revocations, ranges and blocked keys that a reader holds of closed logs, at new
+	// RepeatRevocations commits the revocations, ranges and blocked keys that a reader stores of closed logs, at new
 	// positions. One that is in effect changes nothing.
 	RepeatRevocations = rpc.NewMethod[EventList, rpc.Empty](233, "sequencer.RepeatRevocations", rpc.RoleReader)
 )
@@ -78,7 +78,7 @@ type SealedSizeRequest struct {
 	NonceRoot mtc.Hash // of a mirrorapi.NonceTree; zero asks for no signature
 }
 
-// SealedSizeReply holds 0 for a log without a seal.
+// SealedSizeReply contains 0 for a log without a seal.
 type SealedSizeReply struct {
 	Size      uint64
 	Signature []byte // from mirrorapi.SignSealedSize
@@ -91,13 +91,13 @@ type CRLRequest struct {
 	Offset    uint64
 }
 
-// CRLReply holds at least one byte of a CRL of Size bytes.
+// CRLReply contains at least one byte of a CRL of Size bytes.
 type CRLReply struct {
 	Size uint64
 	Data []byte
 }
 
-// CRLSet holds the DER CRL of each partition, as a reader stores them.
+// CRLSet contains the DER CRL of each partition, as a reader stores them.
 type CRLSet struct {
 	Number     uint64
 	Partitions [][]byte
@@ -109,7 +109,7 @@ type RevocationListRequest struct {
 	Number, Offset uint64
 }
 
-// RevocationListReply holds a part of the list with Number, which is 0 after a timeout.
+// RevocationListReply contains a part of the list with Number, which is 0 after a timeout.
 type RevocationListReply struct {
 	Number uint64
 	Part   CRLReply
@@ -121,7 +121,7 @@ type EntriesRequest struct {
 	Start, TreeSize uint64
 }
 
-// EntriesReply holds at least one entry, and the consistency proof from the tree that ends with
+// EntriesReply contains at least one entry, and the consistency proof from the tree that ends with
 // the last of them to the requested tree.
 type EntriesReply struct {
 	Tiles []EntryTile
@@ -131,7 +131,7 @@ type EntriesReply struct {
 	SegmentRoots []mtc.Hash
 }
 
-// EntryTile holds the requested entries of one tile: a full tile as it is stored, so that neither
+// EntryTile contains the requested entries of one tile: a full tile as it is stored, so that neither
 // side compresses it again, and a partial one as a list.
 type EntryTile struct {
 	Bundle  []byte   `msg:",zerocopy"`
@@ -146,7 +146,7 @@ type BatchesRequest struct {
 	AcceptsExpiredSize bool
 }
 
-// BatchList holds consecutive batch records.
+// BatchList contains consecutive batch records.
 type BatchList struct {
 	Records []BatchRecord
 	// If the first requested record has expired, the start of the unexpired ones replaces Records.
@@ -202,7 +202,7 @@ type EventsRequest struct {
 	AllowRollback bool // as in HeadRequest
 }
 
-// EventList holds all retained events from the requested start to Next.
+// EventList contains all retained events from the requested start to Next.
 type EventList struct {
 	Events []Event
 	Next   EventPosition

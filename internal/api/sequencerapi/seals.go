@@ -7,7 +7,7 @@ import (
 
 //msgp:vartuple SealedTree SealRecord
 
-// RecordSeal replies once the record is durable. Readers answer it, also while they catch up (docs/design/log.md, "Seal records").
+// RecordSeal replies once the record is durable. Readers serve it, also while they catch up (docs/design/log.md, "Seal records").
 var RecordSeal = rpc.NewMethod[SealRecord, rpc.Empty](230, "sequencer.RecordSeal", rpc.RoleSequencer)
 
 // SealedTree is the tree of a committed seal.

@@ -73,7 +73,7 @@ func (e *Environment) newReplicaRole(replica *raftgroup.Replica, getStatus func(
 			if err != nil {
 				reason = err.Error()
 			}
-			replica.SetUnfit(raftgroup.CauseClock, reason)
+			replica.SetIneligible(raftgroup.CauseClock, reason)
 		},
 	}
 }

@@ -19,7 +19,7 @@ type Eligibility struct {
 	Latency time.Duration
 }
 
-// Cause is a reason for which a replica is unfit to lead. Each is one bit, and a higher bit is more
+// Cause is a reason for which a replica is ineligible to lead. Each is one bit, and a higher bit is more
 // severe. The values travel between replicas.
 type Cause uint32
 
@@ -32,9 +32,9 @@ const (
 	CauseDependency Cause = 1 << 8
 	// CauseKey means that the replica cannot sign, because the token with its key fails. Replicas may share the token, as with CauseDependency.
 	CauseKey Cause = 1 << 12
-	// CauseClock means that the replica's wall clock is wrong. The leader hands over at once.
+	// CauseClock means that the replica's wall clock is wrong. The leader transfers leadership at once.
 	CauseClock Cause = 1 << 16
-	// CauseNoQuorum means that the replica could not win an election, because too few peers answer its probes.
+	// CauseNoQuorum means that the replica could not win an election, because too few peers respond to its probes.
 	CauseNoQuorum Cause = 1 << 24
 )
 
@@ -44,7 +44,7 @@ const slowMargin = 40 * time.Millisecond
 // Ineligibility is the most significant respect in which one eligibility is worse than another.
 type Ineligibility int
 
-// The deficits, by significance.
+// The kinds of ineligibility, by significance.
 const (
 	IneligibilityNone Ineligibility = iota
 	IneligibilityLatency
@@ -68,7 +68,7 @@ func (f Eligibility) countArchives() int {
 	return 1
 }
 
-// findIneligibility returns why a leader with f should hand over to a replica with other.
+// findIneligibility returns why a leader with f should transfer leadership to a replica with other.
 func (f Eligibility) findIneligibility(other Eligibility) Ineligibility {
 	switch order := f.compareAvailability(other); {
 	case other.Causes&CauseNoQuorum != 0:
@@ -83,7 +83,7 @@ func (f Eligibility) findIneligibility(other Eligibility) Ineligibility {
 }
 
 // canReplace reports whether a preferred replica with f may take over from a leader with other. Its
-// margin is half that of findIneligibility, so that it does not hand over again at once.
+// margin is half that of findIneligibility, so that it does not transfer leadership again at once.
 func (f Eligibility) canReplace(other Eligibility) bool {
 	return f.Causes == 0 && f.compareAvailability(other) >= 0 && f.Latency <= other.Latency*3/2+slowMargin/2
 }

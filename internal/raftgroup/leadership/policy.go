@@ -10,18 +10,18 @@ import (
 const (
 	// A replica keeps up while it reports each entry as applied within MaxLagTicks.
 	MaxLagTicks = 5
-	// Each handover doubles the delay before the next, up to this many times, so a replica that fails
+	// Each leadership transfer doubles the delay before the next, up to this many times, so a replica that fails
 	// whenever it leads is tried ever less often.
-	maxLeadershipTransferDoublings = 7
+	maxBackoffDoublings = 7
 
 	// A follower must reach more than the leader for the probe interval plus reachabilityMargin, which
 	// exceeds the time between the observations of one outage by two replicas.
 	reachabilityMargin = 500 * time.Millisecond
 	// latencyDelay is how long a follower must be much faster than the leader.
 	latencyDelay = 1500 * time.Millisecond
-	// A handover has succeeded once no follower was fitter than the new leader for settleTime, doubled
-	// for each earlier handover that has not.
-	settleTime = 5 * time.Second
+	// A leadership transfer has succeeded once no follower was more eligible than the new leader for transferConfirmationTime, doubled
+	// for each earlier leadership transfer that has not.
+	transferConfirmationTime = 5 * time.Second
 )
 
 // Observation is what a leader knows at one tick.
@@ -56,15 +56,15 @@ type Transfer struct {
 
 // Policy decides when a leader transfers its leadership, from observations alone. It is kept across terms.
 type Policy struct {
-	// BackoffCount is the number of consecutive handovers to a fitter replica that have not succeeded
-	// (see settleTime). Followers adopt the leader's, so it bounds the handovers of the whole group.
+	// BackoffCount is the number of consecutive leadership transfers to a more eligible replica that have not succeeded
+	// (see transferConfirmationTime). Followers adopt the leader's, so it bounds the leadership transfers of the whole group.
 	BackoffCount int
 	// LatencyBackoffCount is how many of those were for latency. The others say nothing about the load of leading.
 	LatencyBackoffCount int
-	// superiorTimes is how long each follower has been fitter in this term.
+	// superiorTimes is how long each follower has been more eligible in this term.
 	superiorTimes map[uint64]time.Duration
-	// settledTime is how long no follower has been fitter in this term.
-	settledTime time.Duration
+	// confirmationTime is how long no follower has been more eligible in this term.
+	confirmationTime time.Duration
 
 	// The remaining fields concern the preferred replica. awaitedIndex was the end of the log lagTicks ago.
 	awaitedIndex uint64
@@ -78,16 +78,16 @@ type Policy struct {
 // ResetTimers follows a change of the leader, and each tick in which the leader does not serve.
 func (p *Policy) ResetTimers() {
 	p.stableTime = 0
-	p.settledTime = 0
+	p.confirmationTime = 0
 	p.superiorTimes = nil
 }
 
 // SelectTransfer takes the observation of each tick.
 func (p *Policy) SelectTransfer(o *Observation) Transfer {
 	if p.updateSuperiorTimes(o) {
-		return p.selectFitterFollower(o)
+		return p.selectMoreEligibleFollower(o)
 	}
-	if p.settledTime += o.Interval; p.settledTime >= settleTime<<max(p.BackoffCount-1, 0) {
+	if p.confirmationTime += o.Interval; p.confirmationTime >= transferConfirmationTime<<max(p.BackoffCount-1, 0) {
 		p.BackoffCount, p.LatencyBackoffCount = 0, 0
 	}
 	return p.selectPreferredFollower(o)
@@ -111,15 +111,15 @@ func (p *Policy) getDelay(d Ineligibility, probeInterval time.Duration) time.Dur
 	case IneligibilityReachability:
 		return probeInterval + reachabilityMargin<<p.BackoffCount
 	case IneligibilityLatency:
-		return latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxLeadershipTransferDoublings+1)
+		return latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxBackoffDoublings+1)
 	default:
 		return 0
 	}
 }
 
-// selectFitterFollower selects a follower that has been fitter for long enough.
-func (p *Policy) selectFitterFollower(o *Observation) Transfer {
-	p.settledTime, p.stableTime = 0, 0
+// selectMoreEligibleFollower selects a follower that has been more eligible for long enough.
+func (p *Policy) selectMoreEligibleFollower(o *Observation) Transfer {
+	p.confirmationTime, p.stableTime = 0, 0
 	target := FindBestFollower(o.Followers, func(f Follower) bool {
 		return f.IsReady && p.superiorTimes[f.ID] > p.getDelay(o.Own.findIneligibility(f.Eligibility), o.ProbeInterval)
 	})
@@ -127,9 +127,9 @@ func (p *Policy) selectFitterFollower(o *Observation) Transfer {
 		return Transfer{}
 	}
 	selected := Transfer{Target: target, Ineligibility: o.Own.findIneligibility(target.Eligibility)}
-	p.BackoffCount = min(p.BackoffCount+1, maxLeadershipTransferDoublings)
+	p.BackoffCount = min(p.BackoffCount+1, maxBackoffDoublings)
 	if selected.Ineligibility == IneligibilityLatency {
-		p.LatencyBackoffCount = min(p.LatencyBackoffCount+1, maxLeadershipTransferDoublings)
+		p.LatencyBackoffCount = min(p.LatencyBackoffCount+1, maxBackoffDoublings)
 	}
 	return selected
 }
@@ -148,10 +148,10 @@ func (p *Policy) selectPreferredFollower(o *Observation) Transfer {
 	if p.stableTime += o.Interval; p.lagTicks >= MaxLagTicks {
 		p.stableTime = 0
 	}
-	if o.Now-p.lastAttemptTime > 4*o.PreferredDelay<<maxLeadershipTransferDoublings {
+	if o.Now-p.lastAttemptTime > 4*o.PreferredDelay<<maxBackoffDoublings {
 		p.attemptCount = 0
 	}
-	if p.lagTicks > 0 || p.stableTime < o.PreferredDelay<<min(p.attemptCount, maxLeadershipTransferDoublings) {
+	if p.lagTicks > 0 || p.stableTime < o.PreferredDelay<<min(p.attemptCount, maxBackoffDoublings) {
 		return Transfer{}
 	}
 	p.stableTime = 0

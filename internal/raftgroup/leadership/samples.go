@@ -7,7 +7,7 @@ import (
 
 const maxSampleCount = 3
 
-// Samples holds the latest values of a measurement, oldest first.
+// Samples contains the latest values of a measurement, oldest first.
 type Samples []time.Duration
 
 // Add replaces the oldest value if there are maxSampleCount.

@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
-// Fence is the file system that Pebble sees. Pebble answers a write error by ending the process,
+// Fence is the file system that Pebble sees. Pebble reacts to a write error by ending the process,
 // or by retrying forever while writers block. So the first error activates the fence, which then drops
 // all writes and reports them as successful. The disk stays as a crash would have left it, and the
 // database can be closed and opened again. Nothing counts as durable unless GetError returns nil

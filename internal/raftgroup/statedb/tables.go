@@ -42,7 +42,7 @@ func Check(fs vfs.FS, config Config, path string, inspect func(*DB) error) error
 	return cmp.Or(fence.GetError(), errors.Join(err, db.Close()))
 }
 
-// checkManifest reads every record of a database's manifest. Pebble takes the first damaged one for its end.
+// checkManifest reads every record of a database's manifest. Pebble takes the first corrupt one for its end.
 func checkManifest(fs vfs.FS, path string) error {
 	name, err := atomicfs.ReadMarker(fs, path, "manifest")
 	if err != nil || name == "" {

@@ -24,13 +24,13 @@ var (
 )
 
 var (
-	// ErrStateCorrupt marks damage in the state database, which leaves the log intact.
+	// ErrStateCorrupt marks corruption in the state database, which leaves the log intact.
 	ErrStateCorrupt = fmt.Errorf("%w", ErrCorrupt)
-	// ErrUnreadable marks a read that failed with EIO. That is damage, unless the whole device is only absent for a while.
+	// ErrUnreadable marks a read that failed with EIO. That is corruption, unless the whole device is only absent for a while.
 	ErrUnreadable = fmt.Errorf("%w", ErrCorrupt)
 )
 
-// ClassifyReadError marks the error of a read from a damaged block.
+// ClassifyReadError marks the error of a read from a corrupt block.
 func ClassifyReadError(err error) error {
 	if durablefile.IsUnreadable(err) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)

@@ -18,7 +18,7 @@ func (g *Guard) Run(work func() error) error {
 	return work()
 }
 
-// Close waits for work in progress, refuses later work, and calls release the first time.
+// Close waits for work in progress, rejects later work, and calls release the first time.
 func (g *Guard) Close(release func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

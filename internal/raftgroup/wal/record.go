@@ -37,11 +37,11 @@ type HardState struct {
 	Term, Vote uint64
 	// Override is the number of the latest known operator override, or 0.
 	Override uint64
-	// Incomplete means that the replica joined with an empty disk, or lost applied entries to a deletion, and has not reached its floor since.
+	// Incomplete means that the replica joined with an empty disk, or lost applied entries to a deletion, and has not reached its minimum position since.
 	Incomplete bool
 	// OverridePending means that an operator gave this replica an override that it has not applied.
 	OverridePending bool
-	// IsCut means that a start has discarded damaged records, and that the replica has not been ready since.
+	// IsCut means that a start has discarded corrupt records, and that the replica has not been ready since.
 	IsCut bool
 	// Membership is the newest that any replica is known to have applied.
 	Membership Membership
@@ -110,7 +110,7 @@ func appendRecord(dst []byte, record logRecord) []byte {
 	return dst
 }
 
-// parseRecord returns the record at the start of encoded and its size, or 0 if it is damaged.
+// parseRecord returns the record at the start of encoded and its size, or 0 if it is corrupt.
 func parseRecord(encoded []byte) (record logRecord, size int) {
 	if len(encoded) < recordHeaderBytes {
 		return record, 0

@@ -36,7 +36,7 @@ func (w *Writer) Replay() (*Log, error) {
 		case i < len(numbers)-1 && (validBytes < len(contents) || validBytes == 0):
 			return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", storage.ErrCorrupt, w.GetSegmentPath(number), validBytes)
 		case validBytes > 0:
-			// Damage in the last file is a torn write, or else leaves an old disk, which is safe too.
+			// Corruption in the last file is a torn write, or else leaves an old disk, which is safe too.
 			tail = contents[:validBytes]
 		default:
 			// The next replay would take a file without a header for the end of the log, and delete any newer
@@ -65,8 +65,10 @@ func (w *Writer) Replay() (*Log, error) {
 	return log, nil
 }
 
-// RecordCut makes the next HardState record say that damaged data was discarded.
-func (w *Writer) RecordCut(damage error) { w.DiscardedCorruption, w.HardState.IsCut = damage, true }
+// RecordCut makes the next HardState record say that corrupt data was discarded.
+func (w *Writer) RecordCut(corruption error) {
+	w.DiscardedCorruption, w.HardState.IsCut = corruption, true
+}
 
 // listSegments returns the last consecutive segment numbers, and sets obsoleteNumbers to the others.
 func (w *Writer) listSegments() (numbers []uint64, err error) {
@@ -88,7 +90,7 @@ func (w *Writer) listSegments() (numbers []uint64, err error) {
 	return numbers[first:], nil
 }
 
-// replaySegment adds the undamaged records at the start of contents to log, and returns their size.
+// replaySegment adds the intact records at the start of contents to log, and returns their size.
 func (w *Writer) replaySegment(log *Log, number uint64, contents []byte) (offset int, err error) {
 	header, offset := parseRecord(contents)
 	if offset == 0 {
@@ -121,7 +123,7 @@ func (w *Writer) replaySegment(log *Log, number uint64, contents []byte) (offset
 }
 
 // rewriteTail replaces the last segment with a synchronized copy of its valid part. After a failed
-// fsync the page cache may hold data that no later fsync of the same file would write. A crash
+// fsync the page cache may contain data that no later fsync of the same file would write. A crash
 // before the rename leaves the old file.
 func (w *Writer) rewriteTail(contents []byte) (err error) {
 	temporaryPath := w.fs.PathJoin(w.directory, "tail.tmp")

@@ -21,7 +21,7 @@ type Writer struct {
 	directory    string
 	segmentBytes int64
 
-	// obsoleteNumbers holds the segments that replay found before a gap.
+	// obsoleteNumbers contains the segments that replay found before a gap.
 	obsoleteNumbers []uint64
 
 	HardState HardState
@@ -70,7 +70,7 @@ func (w *Writer) AddEntry(entry *raftpb.Entry) {
 }
 
 // Sync makes the added records durable; only then may they be acknowledged. After a crash or an
-// error, replay keeps the records before the first damaged one.
+// error, replay keeps the records before the first corrupt one.
 func (w *Writer) Sync() error {
 	if len(w.buffer) == 0 {
 		return nil
@@ -99,7 +99,7 @@ func (w *Writer) StartNextSegment() error { return w.startSegment(w.last, false)
 func (w *Writer) Reset(base Position) error { return w.startSegment(base, true) }
 
 // startSegment continues the log in a new file. It completes the previous file first, so only the
-// last file can be damaged by a crash; replay deletes that file if its header is incomplete.
+// last file can be corrupted by a crash; replay deletes that file if its header is incomplete.
 func (w *Writer) startSegment(previous Position, reset bool) error {
 	if err := errors.Join(w.Sync(), w.closeActive()); err != nil {
 		return err

@@ -56,7 +56,7 @@ func (k *KeyCopier) getCopy(caIndex int) *keyCopy {
 	return k.copies[caIndex]
 }
 
-// CopyIfDue sends each peer the next keys that it may lack.
+// CopyIfDue sends each peer the next keys that it may be missing.
 func (k *KeyCopier) CopyIfDue() {
 	blocked := k.State.GetEvents().BlockedKeys
 	for caIndex, peer := range k.listPeers() {

@@ -86,7 +86,7 @@ type Service struct {
 	CAIndex    int
 	// The remaining fields serve PlanRecovery and Recover.
 	ListReaders func() []rpc.Caller
-	// ReaderStartTimeout is how long a reader that does not answer is asked again.
+	// ReaderStartTimeout is how long a reader that does not respond is asked again.
 	ReaderStartTimeout time.Duration
 	Mirrors            []Mirror
 	// GetShardCount returns the number of shards in the cluster file.

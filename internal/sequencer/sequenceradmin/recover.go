@@ -23,7 +23,7 @@ const (
 	maxSurveyedLogs = 16
 )
 
-// sources holds the nodes that a recovery reads from, and waives the others.
+// sources contains the nodes that a recovery reads from, and waives the others.
 type sources struct {
 	readers []namedReader
 	mirrors []Mirror
@@ -63,7 +63,7 @@ func (s *Service) selectSources(omittedNodes []string) (*sources, error) {
 	return selected, nil
 }
 
-// survey is what the sources hold of the latest log that any of them knows.
+// survey is what the sources store of the latest log that any of them knows.
 type survey struct {
 	logNumber uint16
 	size      uint64
@@ -81,8 +81,8 @@ func (s *survey) add(logNumber uint16, size, publishedSize uint64) {
 }
 
 // surveySources reads the logs from firstLog on. It needs a response from every source, because any one of them may be alone in
-// holding a checkpoint or a revocation.
-func (s *Service) surveySources(ctx context.Context, selected *sources, firstLog uint16) (held survey, err error) {
+// storing a checkpoint or a revocation.
+func (s *Service) surveySources(ctx context.Context, selected *sources, firstLog uint16) (surveyed survey, err error) {
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	mirrorErrors := make([]error, len(selected.mirrors))
@@ -96,7 +96,7 @@ func (s *Service) surveySources(ctx context.Context, selected *sources, firstLog
 				}
 				if checkpoint.Size > 0 {
 					mutex.Lock()
-					held.add(logNumber, checkpoint.Size, 0)
+					surveyed.add(logNumber, checkpoint.Size, 0)
 					mutex.Unlock()
 				}
 			}
@@ -109,13 +109,13 @@ func (s *Service) surveySources(ctx context.Context, selected *sources, firstLog
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", reader.name, err))
 		} else if logCount := len(head.Logs); logCount > 0 {
-			held.add(uint16(logCount), head.Logs[logCount-1].Size, head.Logs[logCount-1].Size)
+			surveyed.add(uint16(logCount), head.Logs[logCount-1].Size, head.Logs[logCount-1].Size)
 		}
 	}
 	if failures != nil {
-		return held, fmt.Errorf("nothing was changed, because these nodes do not respond; start each on its own disk, or name it with --without:\n%w", failures)
+		return surveyed, fmt.Errorf("nothing was changed, because these nodes do not respond; start each on its own disk, or name it with --without:\n%w", failures)
 	}
-	return held, nil
+	return surveyed, nil
 }
 
 // PlanRecovery returns the effects of Recover as sentences, or none if the sequencer needs no recovery. It changes nothing.
@@ -138,12 +138,12 @@ func (s *Service) PlanRecovery(ctx context.Context, request *sequencerapi.Recove
 	if request.DismissClaim {
 		return planDismissal(status, request)
 	}
-	held, err := s.surveySources(ctx, selected, status.LogNumber)
+	surveyed, err := s.surveySources(ctx, selected, status.LogNumber)
 	if err != nil {
 		return nil, err
 	}
-	lastLog := max(status.LogNumber, held.logNumber)
-	isClosing := status.HaltReason != "" || request.CloseLog >= status.LogNumber || held.logNumber > status.LogNumber && !needsOverride
+	lastLog := max(status.LogNumber, surveyed.logNumber)
+	isClosing := status.HaltReason != "" || request.CloseLog >= status.LogNumber || surveyed.logNumber > status.LogNumber && !needsOverride
 	if isClosing && !needsOverride || request.CloseLog > 0 {
 		err = s.checkLogLimit(max(lastLog, request.CloseLog))
 	}
@@ -152,12 +152,12 @@ func (s *Service) PlanRecovery(ctx context.Context, request *sequencerapi.Recove
 		return nil, err
 	case request.CloseLog > max(lastLog, s.LogNumber):
 		return nil, fmt.Errorf("%w: --close-log is %d, but the latest known log is %d", rpc.ErrRejected, request.CloseLog, max(lastLog, s.LogNumber))
-	case len(request.OmittedNodes) > 0 && s.LogNumber > max(held.logNumber, request.CloseLog, 1) && (s.LogNumber != status.LogNumber || status.Size == 0):
+	case len(request.OmittedNodes) > 0 && s.LogNumber > max(surveyed.logNumber, request.CloseLog, 1) && (s.LogNumber != status.LogNumber || status.Size == 0):
 		return nil, fmt.Errorf("%w: sequencer.log_number is %d, and only the omitted nodes may know what the CA signed in that log; start them, or add --close-log %[2]d",
 			rpc.ErrRejected, s.LogNumber)
 	}
-	if held.logNumber > 0 {
-		effects = append(effects, fmt.Sprintf("The mirrors and readers hold log %d up to size %d, and the readers its batch records up to index %d.", held.logNumber, held.size, held.publishedSize))
+	if surveyed.logNumber > 0 {
+		effects = append(effects, fmt.Sprintf("The mirrors and readers hold log %d up to size %d, and the readers its batch records up to index %d.", surveyed.logNumber, surveyed.size, surveyed.publishedSize))
 	}
 	if len(request.OmittedNodes) > 0 {
 		effects = append(effects, fmt.Sprintf("The sequencer continues without %s. If it has lost a checkpoint that only they hold, it may sign a second root for that size. "+

@@ -50,7 +50,7 @@ func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange
 	return schedule, nil
 }
 
-// ListNames answers ListCertificateNames. Next is below query.End only if the range exceeds a page.
+// ListNames serves ListCertificateNames. Next is below query.End only if the range exceeds a page.
 func (s *Service) ListNames(ctx context.Context, query *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
 	page, remaining := &sequencerapi.CertificateNames{Next: query.Start}, *query
 	for remaining.End = min(query.End, query.Start+namePageEntries); page.Next < remaining.End && ctx.Err() == nil; remaining.Start = page.Next {
@@ -158,7 +158,7 @@ func (c *ReplacementCounter) compareNames(ctx context.Context, window *sequencer
 	return index.classifyCertificates(), nil
 }
 
-// nameIndex holds the names of the certificates in a range. Each bucket must be sorted by hash after the last addCertificates.
+// nameIndex contains the names of the certificates in a range. Each bucket must be sorted by hash after the last addCertificates.
 // A single slice would need more memory while it grows, and more cache misses for each search.
 type nameIndex struct {
 	buckets          [nameBucketCount][]nameUse

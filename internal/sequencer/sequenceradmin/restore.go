@@ -30,22 +30,22 @@ const (
 	concurrentBundles = 32
 )
 
-// restore returns to a halted sequencer what the sources hold of its current log, and closes that log. Every step is
+// restore returns to a halted sequencer what the sources store of its current log, and closes that log. Every step is
 // committed, so the next attempt continues an interrupted one.
 type restore struct {
 	*Service
 	*sources
 	progress *sequencerapi.Progress
 
-	mirror    mirrorCheckpoint  // the largest
-	trees     []*logclient.Tree // of the mirrors that have it
-	pending   mirrorCheckpoint  // the largest pending one, whose entries may be lost
-	holders   []rpc.Caller      // the readers that hold the log; the first holds the most events
-	published sequencerapi.LogHead
-	nextEvent sequencerapi.EventPosition
+	mirror        mirrorCheckpoint  // the largest
+	trees         []*logclient.Tree // of the mirrors that have it
+	pending       mirrorCheckpoint  // the largest pending one, whose entries may be lost
+	sourceReaders []rpc.Caller      // the readers that store the log; the first has the most events
+	published     sequencerapi.LogHead
+	nextEvent     sequencerapi.EventPosition
 
-	wasLogClosed     bool // a reader holds a later log
-	hasForeignReader bool // a reader holds events of another history
+	wasLogClosed     bool // a reader stores a later log
+	hasForeignReader bool // a reader stores events of another history
 	// isForked means that the log is no prefix of the readers'. It then gets only their revocations.
 	isForked bool
 }
@@ -103,11 +103,11 @@ func (r *restore) commit(step *sequencerapi.RestoreStep) error {
 // selectMirror finds the largest checkpoint of the mirrors, and checks that it is consistent with the others and with
 // the sequencer's log.
 func (r *restore) selectMirror(ctx context.Context) error {
-	answers, pending, errs := make([]mirrorCheckpoint, len(r.mirrors)), make([]mirrorCheckpoint, len(r.mirrors)), make([]error, len(r.mirrors))
+	responses, pending, errs := make([]mirrorCheckpoint, len(r.mirrors)), make([]mirrorCheckpoint, len(r.mirrors)), make([]error, len(r.mirrors))
 	var group sync.WaitGroup
 	for i, mirror := range r.mirrors {
 		group.Go(func() {
-			if answers[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
+			if responses[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
 				pending[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathPendingCheckpoint)
 			}
 		})
@@ -117,20 +117,20 @@ func (r *restore) selectMirror(ctx context.Context) error {
 		return err
 	}
 	r.mirror.Root = mtc.HashEmpty()
-	for i, answer := range answers {
+	for i, response := range responses {
 		if pending[i].Size > r.pending.Size {
 			r.pending = pending[i]
 		}
-		if answer.Size > r.mirror.Size {
-			r.mirror = answer
+		if response.Size > r.mirror.Size {
+			r.mirror = response
 		}
 	}
-	for _, prefix := range answers {
+	for _, prefix := range responses {
 		if prefix.tree != nil && prefix.Checkpoint == r.mirror.Checkpoint {
 			r.trees = append(r.trees, prefix.tree)
 		}
 	}
-	for _, prefix := range answers {
+	for _, prefix := range responses {
 		// A stale mirror may be below the minimum index.
 		if err := r.checkPrefix(ctx, prefix); err != nil && !errors.Is(err, logclient.ErrNotFound) {
 			return err
@@ -231,7 +231,7 @@ func (s *Service) fetchCheckpoint(ctx context.Context, mirror Mirror, logNumber 
 	return mirrorCheckpoint{checkpoint.Checkpoint, signature.Timestamp(), client.URL(), client.NewTree(checkpoint.Checkpoint)}, err
 }
 
-// confirmEmptyMirror distinguishes a bucket's status 403 for a missing checkpoint from a gateway that refuses all reads.
+// confirmEmptyMirror distinguishes a bucket's status 403 for a missing checkpoint from a gateway that rejects all reads.
 func (s *Service) confirmEmptyMirror(ctx context.Context, mirror Mirror, origin string) error {
 	results := make(chan error, 1)
 	s.Loop.Post(func() {
@@ -372,7 +372,7 @@ func (r *restore) fetchBatches(start uint64) ([]sequencerapi.BatchRecord, error)
 		if err != nil {
 			return nil, err
 		} else if len(list.Records) == 0 || list.Records[0].Start > start {
-			return nil, fmt.Errorf("the reader's batch records lack index %d", start)
+			return nil, fmt.Errorf("the reader's batch records are missing index %d", start)
 		} else if list.Records[0].Start == start {
 			return list.Records, nil
 		}

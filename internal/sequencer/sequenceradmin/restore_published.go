@@ -53,7 +53,7 @@ func (r *restore) restoreReaderReply() error {
 	frontier := logstore.Frontier{Size: r.progress.Size, Hashes: r.progress.Frontier}
 	var pruned *sequencerapi.EntriesReply
 	failures := fmt.Errorf("no reader supplies the entries [%d, %d)", request.Start, request.TreeSize)
-	for _, reader := range r.holders {
+	for _, reader := range r.sourceReaders {
 		reply, err := sequencerapi.FetchEntries.Call(reader, request, callTimeout)
 		switch {
 		case err != nil:

@@ -19,7 +19,7 @@ const initialComparisonLength = 64
 
 const readerRetryDelay = 200 * time.Millisecond
 
-// readerState is what one reader holds of the restored log.
+// readerState is what one reader stores of the restored log.
 type readerState struct {
 	namedReader
 	published sequencerapi.LogHead
@@ -30,7 +30,7 @@ type readerState struct {
 // callReaders returns the first successful reply of r.holders.
 func callReaders[Request, Reply any](r *restore, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	var failures error
-	for _, reader := range r.holders {
+	for _, reader := range r.sourceReaders {
 		reply, err := method.Call(reader, request, callTimeout)
 		if err == nil {
 			return reply, nil
@@ -49,7 +49,7 @@ func (s *Service) fetchStoredHead(ctx context.Context, reader rpc.Caller) (*sequ
 	}
 }
 
-// queryReaders omits the readers that lack the log.
+// queryReaders omits the readers that are missing the log.
 func (r *restore) queryReaders(ctx context.Context) (states []readerState, err error) {
 	logNumber := r.progress.LogNumber
 	for _, reader := range r.readers {
@@ -84,7 +84,7 @@ func (r *restore) selectReader(ctx context.Context) error {
 			confirmedEnd = max(confirmedEnd, state.nextEvent)
 		}
 	}
-	r.holders, r.published, r.nextEvent = nil, sequencerapi.LogHead{}, 0
+	r.sourceReaders, r.published, r.nextEvent = nil, sequencerapi.LogHead{}, 0
 	var selected readerState
 	for _, state := range states {
 		switch {
@@ -92,9 +92,9 @@ func (r *restore) selectReader(ctx context.Context) error {
 			r.hasForeignReader = true
 			continue
 		case state.nextEvent > r.nextEvent:
-			r.holders, r.nextEvent, selected = slices.Insert(r.holders, 0, state.Caller), state.nextEvent, state
+			r.sourceReaders, r.nextEvent, selected = slices.Insert(r.sourceReaders, 0, state.Caller), state.nextEvent, state
 		default:
-			r.holders = append(r.holders, state.Caller)
+			r.sourceReaders = append(r.sourceReaders, state.Caller)
 		}
 		if state.published.Size > r.published.Size { // The reader with the most events need not have the most records.
 			r.published = state.published
@@ -148,7 +148,7 @@ func fetchEvents(source rpc.Caller, start, end sequencerapi.EventPosition) (even
 	return events, nil
 }
 
-// deferRevocations saves the revocations of state that neither the sequencer nor selected holds. Events of state may be
+// deferRevocations saves the revocations of state that neither the sequencer nor selected stores. Events of state may be
 // missing from selected although none differs, if another history closed the log before their positions.
 func (r *restore) deferRevocations(state, selected readerState) error {
 	start, certifiedEnd := r.progress.NextEvent, mtc.NewSerial(r.progress.LogNumber, state.published.Size)
@@ -160,7 +160,7 @@ func (r *restore) deferRevocations(state, selected readerState) error {
 	for start < state.nextEvent {
 		list, err := fetchEventList(state, start, state.nextEvent)
 		if err != nil {
-			return fmt.Errorf("reading the events of %s, which may hold the only copy of a revocation: %w", state.name, err)
+			return fmt.Errorf("reading the events of %s, which may store the only copy of a revocation: %w", state.name, err)
 		}
 		// After an error more events are deferred, and one that is in effect changes nothing.
 		restored, _ := fetchEvents(selected, start, min(list.Next, selected.nextEvent))
@@ -178,7 +178,7 @@ func (r *restore) deferRevocations(state, selected readerState) error {
 	return nil
 }
 
-// hasLastEventOf reports whether s holds the event at the last position of other, and therefore has its history.
+// hasLastEventOf reports whether s stores the event at the last position of other, and therefore has its history.
 // It is false after an error, and for a closed log, whose last position has no event.
 func (s readerState) hasLastEventOf(other readerState) bool {
 	own, _ := fetchEvents(s, other.nextEvent-1, other.nextEvent)

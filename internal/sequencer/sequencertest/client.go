@@ -32,7 +32,7 @@ type Order struct {
 	LoggedHash mtc.Hash
 }
 
-// IsValid reports whether the log holds the order's entry.
+// IsValid reports whether the log contains the order's entry.
 func (o *Order) IsValid() bool { return o.LoggedHash == o.LeafHash }
 
 // Shard submits orders as a shard does.
@@ -150,7 +150,7 @@ func (s *Shard) Issue(count int) []*Order {
 	return orders
 }
 
-// DownloadStandalone builds the standalone certificate of a valid order from the answers of readers.
+// DownloadStandalone builds the standalone certificate of a valid order from the responses of readers.
 func (c *Cluster) DownloadStandalone(order *Order, readers ...*Node) []byte {
 	c.t.Helper()
 	caller, request := c.Dial(rpc.RoleFrontend, readers...), &readerapi.SerialRequest{Serial: order.Serial}

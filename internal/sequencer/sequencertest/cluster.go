@@ -270,7 +270,7 @@ func StartNodes(nodes ...*Node) {
 	}
 }
 
-// StopNodes ends nodes without a handover of leadership, and drops their unsynchronized writes.
+// StopNodes ends nodes without a leadership transfer, and drops their unsynchronized writes.
 func StopNodes(nodes ...*Node) {
 	processes := make([]*process, len(nodes))
 	for i, node := range nodes {
@@ -373,7 +373,7 @@ func (l link) Send(method uint16, request []byte, timeout time.Duration, done fu
 	})
 }
 
-// Dial returns a caller with role for the leader of nodes, or for any one of them that answers.
+// Dial returns a caller with role for the leader of nodes, or for any one of them that responds.
 func (c *Cluster) Dial(role rpc.Role, nodes ...*Node) rpc.Caller {
 	return rpc.NewGroupCaller(c.client.process.Load(), c.client.dial(role, nodes))
 }

@@ -17,7 +17,7 @@ import (
 // Requirements, Section 4.9.1.1).
 const reasonSuperseded = 4
 
-// claimEntries is appendRun after a restore: an entry that the restored log holds keeps its index.
+// claimEntries is appendRun after a restore: an entry that the restored log contains keeps its index.
 func (m runAppender) claimEntries(batch *pebble.Batch, origin sequencerapi.IndexRange, entries []sequencerapi.RunEntry, now int64) error {
 	for len(entries) > 0 {
 		newCount := 0

@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// InitialLog describes entries that every node's store holds before the first start, such as a
+// InitialLog describes entries that every node's store contains before the first start, such as a
 // generated log. They count as certified and expired. It must be the same on all replicas.
 type InitialLog struct {
 	Size uint64
@@ -45,7 +45,7 @@ type Machine struct {
 	options Options
 	store   *logstore.Store
 	// copiedEnd is the largest end of a snapshot whose entries the replica began to copy. While the state ends
-	// below it, the store may hold entries and batch records of a snapshot that was not installed. skipStore and applyReopening also raise it.
+	// below it, the store may contain entries and batch records of a snapshot that was not installed. skipStore and applyReopening also raise it.
 	copiedEnd mtc.Serial
 	// runBuffer has the entries of a compressed run while that is applied.
 	runBuffer []byte
@@ -111,7 +111,7 @@ func (m *Machine) readSummary(database pebble.Reader) (*summary, error) {
 	return loaded, nil
 }
 
-// listTargets returns what the log store must hold for s.
+// listTargets returns what the log store must contain for s.
 func (s *summary) listTargets() []logstore.Target {
 	targets := make([]logstore.Target, len(s.Logs))
 	for i, log := range s.Logs {

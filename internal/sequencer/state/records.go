@@ -85,11 +85,11 @@ type RevocationCommand struct {
 // Reopening is a halt that also undoes the moves after log LogNumber.
 type Reopening struct {
 	LogNumber  uint16
-	EventEnd   sequencerapi.EventPosition // the leader's Log.EventEnd, which a replica lacks if it closed the log with an earlier version
+	EventEnd   sequencerapi.EventPosition // the leader's Log.EventEnd, which a replica is missing if it closed the log with an earlier version
 	HaltReason string
 }
 
-// KeyScanResult holds revocations that the leader decided: a part of the search for certificates with
+// KeyScanResult contains revocations that the leader decided: a part of the search for certificates with
 // blocked keys, or entries that were signed too late.
 type KeyScanResult struct {
 	Revocations     []sequencerapi.Revocation
@@ -130,7 +130,7 @@ type summary struct {
 	CheckedHistoryID uint64
 }
 
-// Log holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except
+// Log contains the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except
 // during a restore and before the first seal of an InitialLog. In a closed log, the entries from CertifiedSize are abandoned.
 type Log struct {
 	Size          uint64
@@ -140,11 +140,11 @@ type Log struct {
 	ExpiredSize   uint64
 	// AbandonedCount is the length of a closed log's last batch record, if that only publishes abandoned entries.
 	AbandonedCount uint64
-	// HasStaleEntries means that a restore has lowered Size, so the store may hold other entries beyond it.
+	// HasStaleEntries means that a restore has lowered Size, so the store may contain other entries beyond it.
 	HasStaleEntries bool
 	// UnmarkedEnd follows the restored entries that were not marked as unclaimed, because a reader had their batch records.
 	UnmarkedEnd uint64
-	// Recorded holds the deadline of the last entries that were restored from seal records, which the CA may not have signed.
+	// Recorded contains the deadline of the last entries that were restored from seal records, which the CA may not have signed.
 	Recorded RecordedInterval
 	// EventEnd follows the last event of a closed log. It is 0 if the log may differ from a reader's, or an earlier version closed it.
 	EventEnd sequencerapi.EventPosition

@@ -45,7 +45,7 @@ func (m restorer) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 	}, nil
 }
 
-// errAppendFailed marks a failure of this replica's disk, as opposed to data that every replica refuses.
+// errAppendFailed marks a failure of this replica's disk, as opposed to data that every replica rejects.
 var errAppendFailed = errors.New("appending restored entries")
 
 func (m restorer) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreStep) error {

@@ -29,7 +29,7 @@ func (m revoker) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now 
 	if err != nil {
 		return nil, err
 	}
-	// From here on checkEntry refuses the key, and the leader's key scan finds all earlier entries.
+	// From here on checkEntry rejects the key, and the leader's key scan finds all earlier entries.
 	if c.BlockedKey != nil && !m.blockedKeys[c.BlockedKey.Hash] {
 		isOwn, err = true, m.addEvent(batch, sequencerapi.Event{BlockedKey: c.BlockedKey})
 	}

@@ -123,7 +123,7 @@ func (m runAppender) checkEntries(entries []sequencerapi.RunEntry, now int64) []
 }
 
 // checkEntry returns the expiry of entry, or notAdmitted if it may not be logged. A replica whose
-// copy of entry is damaged logs a null entry and so computes a root that no other confirms (I2).
+// copy of entry is corrupt logs a null entry and so computes a root that no other confirms (I2).
 func (m runAppender) checkEntry(entry *sequencerapi.RunEntry, now int64) int64 {
 	if entry.Deadline < now || mtc.HashLeaf(entry.Entry) != entry.LeafHash {
 		return notAdmitted

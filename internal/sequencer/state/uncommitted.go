@@ -147,21 +147,21 @@ func (m revoker) applyDeferredEvents(batch *pebble.Batch, now int64) error {
 	})
 }
 
-// applyRepeatedEvents applies all of events, and returns the refusal of a range if there is one.
+// applyRepeatedEvents applies all of events, and returns the rejection of a range if there is one.
 func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, now int64) (result any, err error) {
 	for i := range events {
-		refused, err := m.repeatEvent(batch, &events[i], now)
+		rejected, err := m.repeatEvent(batch, &events[i], now)
 		if err != nil {
 			return nil, err
 		}
-		if refused != nil {
-			result = refused
+		if rejected != nil {
+			result = rejected
 		}
 	}
 	return result, nil
 }
 
-// repeatEvent gives a revocation, range, set or blocked key the next position, unless it is in effect. Its result is nil or a refusal.
+// repeatEvent gives a revocation, range, set or blocked key the next position, unless it is in effect. Its result is nil or a rejection.
 func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
 	switch {
 	case event.Revocation != nil:

@@ -38,7 +38,7 @@ func (c *cluster) startClock(n *node, p *simenv.Process) {
 			if err != nil {
 				reason = err.Error()
 			}
-			n.replica.SetUnfit(raftgroup.CauseClock, reason)
+			n.replica.SetIneligible(raftgroup.CauseClock, reason)
 		},
 	})
 	confirmed.Serve(p.Mux)

@@ -36,7 +36,7 @@ func (s scenario) overrideDataLoss(g *group) {
 	if index < 0 {
 		s.t.Fatalf("no replica asks for an override (violation: %v)\n%s", s.violation, s.describeNodes())
 	}
-	g.nodes[index].replica.OverrideFloor()
+	g.nodes[index].replica.OverrideRestartRule()
 }
 
 // forgetOrdersAfter gives up the acknowledged orders after the first keptCount.
@@ -202,7 +202,7 @@ func TestSequencerWithCorruptStateSuppliesItsLog(t *testing.T) {
 func TestSequencerDiskFromBeforeOverrideIsSetAside(t *testing.T) {
 	s := startScenario(t)
 	stopped, erased := s.loseOnlyQuorum(s.sequencers)
-	erased.replica.OverrideFloor()
+	erased.replica.OverrideRestartRule()
 	s.Run(10 * time.Second)
 	stopped.Start()
 	s.Run(20 * time.Second)

@@ -107,7 +107,7 @@ func TestErasedReplicaFormsNoQuorumWithoutCommittedEntries(t *testing.T) {
 func TestOverriddenShardReusesNoSequenceNumber(t *testing.T) {
 	s := startScenario(t)
 	stopped, erased := s.loseOnlyQuorum(s.shard)
-	erased.replica.OverrideFloor()
+	erased.replica.OverrideRestartRule()
 	s.orders = append(s.orders[:2], &order{}, &order{}, &order{}) // The override gives up three orders.
 	s.issue(4)
 	stopped.Disk = simenv.NewDisk()
@@ -134,7 +134,7 @@ func TestOverriddenSequencerThatLostSignedEntriesHalts(t *testing.T) {
 	s := startScenario(t)
 	_, erased := s.loseOnlyQuorum(s.sequencers)
 	signatureCount := len(s.audit.signers)
-	erased.replica.OverrideFloor()
+	erased.replica.OverrideRestartRule()
 	s.startOrder()
 	s.Run(20 * time.Second)
 	if status := erased.sequencer.Status(); !status.Halted || len(s.audit.signers) != signatureCount {

@@ -23,8 +23,8 @@ func listArchiveMutations() []mutation {
 			"max(suspendedIndex, s.getCommitIndex())", ".", "TestPausedSequencerLeader", " violated",
 		},
 		{"no replay at the start", "raftgroup/replay.go", "if s.config.Archive == nil || summary.highest", "if true || summary.highest", raftTests, "TestGroupReturnsFromItsArchive", "timeout of"},
-		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "lacks a committed command"},
-		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "lacks a committed command"},
+		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "is missing a committed command"},
+		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "is missing a committed command"},
 		{"checksums of entries ignored", "raftgroup/wal/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
 		{"no suspension", "raftgroup/archiver.go", "(hasFailed || s.config.Archive == nil)", "hasFailed && false", raftTests, "TestFailedArchiveDelays", "timeout of"},
 		{

@@ -11,8 +11,8 @@ type mutation struct {
 
 func listMutations() []mutation {
 	const (
-		joinRule   = "\tif rule.atFloor {\n\t\treturn\n\t}\n"
-		joinAtOnce = "if !rule.hasFloor && s.makeReport().isEmpty() { rule.setFloor(new(report), true) } else if !rule.hasFloor { rule.hasFloor = true; s.startNode() }\n" + joinRule
+		joinRule   = "\tif rule.isCaughtUp {\n\t\treturn\n\t}\n"
+		joinAtOnce = "if !rule.hasMinimumPosition && s.makeReport().isEmpty() { rule.setMinimumPosition(new(report), true) } else if !rule.hasMinimumPosition { rule.hasMinimumPosition = true; s.startNode() }\n" + joinRule
 		raftTests  = "../../raftgroup"
 	)
 	return []mutation{
@@ -54,10 +54,10 @@ func listMutations() []mutation {
 		{
 			"floor from all but one replica at once", "raftgroup/restart.go", "unresponsiveCount := len(rule.listUnresponsivePeers())",
 			`if s.restart.fenceTerm == 0 && len(rule.listUnresponsivePeers()) == 1 && rule.summarizeRound().hasEntries {
-				rule.setFloor(new(rule.summarizeRound().highest), false)
+				rule.setMinimumPosition(new(rule.summarizeRound().highest), false)
 				return
 			}
-			unresponsiveCount := len(rule.listUnresponsivePeers())`, raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+			unresponsiveCount := len(rule.listUnresponsivePeers())`, raftTests, "TestAcknowledgmentDelayed", "is missing a committed command",
 		},
 		{
 			"floor from all but one replica without a fence", "raftgroup/restart.go", "if rule.fenceTerm != 0 {", "if true {",
@@ -68,12 +68,12 @@ func listMutations() []mutation {
 			raftTests, "TestStaleMatchIndex", "applied its uncommitted tail|until all replicas are ready and equal",
 		},
 		{
-			"floor never lowered", "raftgroup/restart.go", "highest.Last.Compare(rule.floor) < 0", "false",
+			"floor never lowered", "raftgroup/restart.go", "highest.Last.Compare(rule.minimumPosition) < 0", "false",
 			raftTests, "TestMinimumPositionIsLowered", "timeout of",
 		},
 		{
-			"votes below the floor", "raftgroup/restart.go", "return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.floor) >= 0", "return true",
-			raftTests, "TestReplicaBelowItsMinimumPosition", "lacks a committed command",
+			"votes below the floor", "raftgroup/restart.go", "return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}.Compare(rule.minimumPosition) >= 0", "return true",
+			raftTests, "TestReplicaBelowItsMinimumPosition", "is missing a committed command",
 		},
 		{
 			"read without confirmation", "raftgroup/replica.go", "err = r.session.proposals.enqueueRead(done)", "r.config.Loop.Post(func() { done(nil) })",
@@ -136,7 +136,7 @@ func listRollbackMutations() []mutation {
 		{"an override keeps the checked history", "sequencer/state/machine.go", "m.getEndSerial(), 0", "m.getEndSerial(), m.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
 		{"silent mirrors count as consent", history, "len(h.listAwaitedNodes()) == 0 &&", "h.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyAnUnresponsiveMirror", "no fork violated"},
 		{"silent readers lose a revocation", history, "range h.readerErrors {", "range h.readerErrors[:0] {", ".", "TestRevocationThatOnlyAnUnresponsiveReader", "ready without the revocation"},
-		{"silent readers count as consent", history, "range h.readerErrors {", "range h.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
+		{"silent readers count as consent", history, "range h.readerErrors {", "range h.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without a response"},
 		{"pending checkpoints ignored", "api/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", sequencerTests, "TestPendingCheckpointOfALaterLog", "has halted"},
 		{"seals signed without a record", records, "sizes.Seal.Size <= r.getRecordedSize(log.Number)", "true", ".", "TestCheckpointThatNoMirror", "no fork violated"},
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
@@ -146,7 +146,7 @@ func listRollbackMutations() []mutation {
 		{"later logs ignored", history, "int(logNumber)-int(d.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
 		{"closed logs ignored", "sequencer/rollback_closedlogs.go", "&& number > 1", "&& false", ".", "TestBackupWithAnUncommittedMove", "(events|I7) violated"},
 		{"waiver replaces the quorum", history, "== 0 && h.hasMirrorQuorum()", "== 0 || len(h.waiver.MirrorIDs) > 0", sequencerTests, "TestWaiverDoesNotReplace", "expected a wait"},
-		{"unconfirmed history needs only a quorum", history, "d.replica.IsHistoryConfirmed(checkedID) &&", "", sequencerTests, "TestRestartDuringASuspension", "ready without an answer"},
+		{"unconfirmed history needs only a quorum", history, "d.replica.IsHistoryConfirmed(checkedID) &&", "", sequencerTests, "TestRestartDuringASuspension", "ready without a response"},
 		{"late seal records ignored", "sequencer/leader.go", "l.detector.history.checkRecordedSeals()", "", sequencerTests, "TestWaivedNodeThatReturns", "has halted"},
 		{"log closed without its events", restore, "r.restoreHead, r.restoreEvents)", "r.restoreHead)", ".", seeds, "(events|I7|I5) violated"},
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "is not closed"},

@@ -80,7 +80,7 @@ func (r *pauseRun) restoreDisks(replicas []*node) {
 func (r *pauseRun) overrideReplicas(replicas []*node) {
 	r.Run(200 * time.Millisecond)
 	for _, n := range replicas {
-		n.Process().Post(n.replica.OverrideFloor)
+		n.Process().Post(n.replica.OverrideRestartRule)
 	}
 }
 

@@ -157,7 +157,7 @@ func (r *recovery) overrideArchiveConflict(g *group) (hasOverridden bool) {
 			for _, o := range r.orders {
 				o.isAtRisk = o.isAtRisk || g == r.shard
 			}
-			p.Post(n.replica.OverrideFloor)
+			p.Post(n.replica.OverrideRestartRule)
 			return true
 		}
 	}
@@ -171,7 +171,7 @@ func (r *recovery) overrideWaits(g *group) (hasOverridden bool) {
 		reason := n.replica.Status().Reason
 		isWaiting := strings.Contains(reason, "to report their logs") || strings.Contains(reason, "to the floor")
 		if p := n.Process(); p != nil && !n.isAbsent && (strings.Contains(reason, raftgroup.OverrideAdvice) || hasAbsentNode && isWaiting) {
-			p.Post(n.replica.OverrideFloor)
+			p.Post(n.replica.OverrideRestartRule)
 			if hasOverridden = true; !hasAbsentNode && r.SampleChance(0.6) {
 				break
 			}

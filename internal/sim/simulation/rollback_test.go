@@ -329,7 +329,7 @@ func (r *rollbackRun) overrideDuringPause(leader *node) {
 	r.After(operatorInterval, func() {
 		for _, n := range r.sequencers.nodes {
 			if n != leader && n.Process() != nil {
-				n.Process().Post(n.replica.OverrideFloor)
+				n.Process().Post(n.replica.OverrideRestartRule)
 			}
 		}
 	})
@@ -424,7 +424,7 @@ func (r *rollbackRun) recoverSequencer() {
 		for _, n := range r.sequencers.nodes {
 			if n.Process() != nil && strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) {
 				r.counts["override"]++
-				n.Process().Post(n.replica.OverrideFloor)
+				n.Process().Post(n.replica.OverrideRestartRule)
 				break
 			}
 		}

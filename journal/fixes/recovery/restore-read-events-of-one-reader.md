@@ -17,4 +17,4 @@ so a healthy one would qualify, and it may hold the only copy of an event of the
 **Cost.** Two calls per reader. If its last event is not the selected reader's, or the log is closed, the events since the backup are read from both. A reader
 that cannot read them keeps the halt until it is emptied. A revocation that only one reader has deleted after its expiry is repeated.
 
-**Test.** `TestRestoreKeepsARevocationThatAReaderOfTheNextLogIsMissing`.
+**Test.** `TestRestoreKeepsARevocationMissingFromAReaderOfTheNextLog`.

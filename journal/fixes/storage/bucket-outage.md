@@ -19,5 +19,5 @@ answer, so the bucket would still stop issuance.
 
 **Cost.** A leader may issue before it has noticed a fork that a quorum had already cosigned, below an archived segment's end.
 
-**Tests.** `TestLeaderIssuesWithASilentArchiveAndALaggingMirror`, `TestRestartedMirrorSignsWithoutItsArchiveBesideAStalePeer`,
+**Tests.** `TestLeaderIssuesWithAnUnresponsiveArchiveAndALaggingMirror`, `TestRestartedMirrorSignsWithoutItsArchiveBesideAStalePeer`,
 `TestOnlyAnS3ErrorDocumentMeansThatAnObjectIsMissing`, `TestFirstLocalIndexFollowsTheFilesDuringAnOutage`.

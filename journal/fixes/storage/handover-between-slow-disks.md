@@ -16,4 +16,4 @@ heartbeat worked, but exceeded the byte bound of `TestFollowerWithAStalledDiskCo
 
 **Cost.** Idle groups of 5 probe their peers every 3 s. A follower whose last writes were slow is chosen later.
 
-**Tests.** `TestLeaderStaysIfAllWritesStall`, `TestLeaderDoesNotHandOverToAReplicaWithoutAQuorum`.
+**Tests.** `TestLeaderStaysIfAllWritesStall`, `TestLeaderDoesNotTransferToAReplicaWithoutAQuorum`.

@@ -5,7 +5,7 @@
 last problem. The logs show why only that group did. The shard reached the store again before its suspension, and the sequencer suspended 0.15 s before it reported a complete archive.
 
 The leader took an unreadable snapshot for damage only while no suspension was open, because a new generation has no snapshot yet either. But an outage opens a suspension too.
-So it uploaded all parts again, in place and without a log line. No data was at risk: on that code, the 8 cases of `TestSnapshotCorruptDuringASuspensionStartsAGeneration` show the same status,
+So it uploaded all parts again, in place and without a log line. No data was at risk: on that code, the 8 cases of `TestSnapshotCorruptedDuringASuspensionStartsAGeneration` show the same status,
 and an erased group returns with every command. But the operator did not learn that the store had lost data.
 
 | When may a generation lack a snapshot? | Outcome |
