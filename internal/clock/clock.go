@@ -100,7 +100,8 @@ func (c *Clock) CheckClock() error {
 	current := c.state.Load()
 	var step time.Duration
 	if current.isAnchored {
-		if step = c.readSystemOrigin() - current.anchor; step.Abs() <= MaxOffset {
+		step = c.readSystemOrigin() - current.anchor
+		if step.Abs() <= MaxOffset {
 			return nil
 		}
 		if !c.isStepReported.Swap(true) {

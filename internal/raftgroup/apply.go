@@ -29,7 +29,8 @@ func (a *applier) startStateMachine() {
 	s := a.session
 	err := s.state.loadMachine(s.config.StateMachine)
 	external, ok := s.config.StateMachine.(ExternalState)
-	if a.isRepairing = ok && errors.Is(err, ErrExternalBehind); !a.isRepairing {
+	a.isRepairing = ok && errors.Is(err, ErrExternalBehind)
+	if !a.isRepairing {
 		s.replica.recovery.observeStateLoaded()
 		if a.checkLoad(err) {
 			s.after(minScrubInterval, s.scrubber.scrubTable)
@@ -44,7 +45,8 @@ func (a *applier) startStateMachine() {
 			s.fail(err)
 		} else if err != nil {
 			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
-			if a.failedFetchCount++; a.failedFetchCount%unhealthyCountPerRepair == 0 && !s.replica.recovery.hasReplacedState {
+			a.failedFetchCount++
+			if a.failedFetchCount%unhealthyCountPerRepair == 0 && !s.replica.recovery.hasReplacedState {
 				s.replica.recovery.replaceDiskFromArchive(func() bool { return !s.detached && a.isRepairing })
 			}
 		}
@@ -162,7 +164,8 @@ func (a *applier) applyOverride(batch *pebble.Batch, payload []byte, applied *ap
 		return nil // Two successive leaders proposed the same override.
 	}
 	applied.Override = number
-	if applied.Lineage = slices.Clone(applied.Lineage); len(applied.Lineage) > 0 {
+	applied.Lineage = slices.Clone(applied.Lineage)
+	if len(applied.Lineage) > 0 {
 		applied.Lineage[len(applied.Lineage)-1].Overridden = true
 	}
 	if observer, ok := a.session.config.StateMachine.(OverrideObserver); ok {

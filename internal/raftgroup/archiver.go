@@ -203,7 +203,8 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 	a.callCount++
 	phase, requiredIndex := a.phase, a.requiredIndex
 	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
-		switch a.isCalling = false; {
+		a.isCalling = false
+		switch {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrCorrupt):
 			a.snapshots.corruption = err
@@ -316,7 +317,8 @@ func (a *archiver) proposeMark(kind wal.EntryKind, start wal.GenerationStart) (a
 	if kind == wal.EntryGeneration {
 		data = append(data, rpc.Encode(&start)...)
 	}
-	if accepted = a.session.proposals.proposeEntry(data, &pendingEntry{}); accepted {
+	accepted = a.session.proposals.proposeEntry(data, &pendingEntry{})
+	if accepted {
 		a.record.applyMark(wal.ArchiveMark{Kind: kind, Start: start})
 	}
 	return accepted

@@ -72,7 +72,8 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed f
 	u, requiredIndex := &a.snapshots, a.requiredIndex
 	u.isCalling = true
 	s.runArchiveCall(a.ctx, 0, call, func(err error) {
-		switch u.isCalling = false; {
+		u.isCalling = false
+		switch {
 		case a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrCorrupt):
 			a.reportArchiveCorruption(err)

@@ -54,7 +54,8 @@ func (rule *restartRule) summarizeRound() (summary roundSummary) {
 		summary.hasEntries = summary.hasEntries || current.Incomplete || current.Last.Term > initialTerm || current.Membership.VoterCount != 0
 		if excludesPosition(newest.Lineage, current.Applied.Position) ||
 			slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].supersedes(current) }) {
-			if summary.supersededIDs = append(summary.supersededIDs, id); s.voters.isVoter(id) {
+			summary.supersededIDs = append(summary.supersededIDs, id)
+			if s.voters.isVoter(id) {
 				summary.lostIDs = append(summary.lostIDs, id)
 			}
 			continue
@@ -132,7 +133,8 @@ func (rule *restartRule) describeLoss(summary *roundSummary) string {
 // started, so only the second one changes the status.
 func (rule *restartRule) recordLoss(reason string) {
 	if rule.suspectsLoss && reason != rule.lossReason {
-		if rule.lossReason = reason; reason != "" {
+		rule.lossReason = reason
+		if reason != "" {
 			rule.session.config.Logger.Warn("the replica cannot join its group", "reason", reason)
 		}
 	}

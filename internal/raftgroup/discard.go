@@ -115,7 +115,8 @@ func makeAppliedError(appliedIndex, lastIndex uint64) error {
 
 func (d *entryDiscarder) finish(err error) {
 	if done := d.done; done != nil {
-		if d.done = nil; err != nil {
+		d.done = nil
+		if err != nil {
 			d.lastKeptIndex.Store(0)
 		}
 		done(err)

@@ -113,7 +113,8 @@ func (e *election) campaign() {
 	case !e.isCampaignQueued:
 		e.isCampaignQueued = true
 		s.writes.postWhenDurable(func() {
-			if e.isCampaignQueued = false; s.node != nil && s.leaderID == raft.None {
+			e.isCampaignQueued = false
+			if s.node != nil && s.leaderID == raft.None {
 				e.campaign()
 			}
 		})

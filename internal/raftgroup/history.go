@@ -96,7 +96,8 @@ func extendLineage(starts lineage, previous wal.Position, term uint64) lineage {
 	if term < previous.Term+historyTermGap {
 		return starts
 	}
-	if starts = slices.Clone(starts); len(starts) >= maxLineageLength {
+	starts = slices.Clone(starts)
+	if len(starts) >= maxLineageLength {
 		// Most histories are restarts that lost nothing, so those go first.
 		index := max(slices.IndexFunc(starts, func(start historyStart) bool { return !start.Overridden }), 0)
 		starts = slices.Delete(starts, index, index+1)

@@ -202,7 +202,8 @@ func (c *voterChanger) getVoterStatus() VoterStatus {
 func (c *voterChanger) tick() {
 	s := c.session
 	targetCount := s.replica.peers.getTargetCount()
-	if c.awaitedID = 0; !s.serving || s.voters.isAtTarget() {
+	c.awaitedID = 0
+	if !s.serving || s.voters.isAtTarget() {
 		return
 	}
 	for id := uint64(targetCount); id >= 1; id-- {
@@ -210,7 +211,8 @@ func (c *voterChanger) tick() {
 			c.awaitedID = id
 		}
 	}
-	if c.lagTicks++; c.awaitedID != 0 || s.applied.Position.Index < c.awaitedIndex {
+	c.lagTicks++
+	if c.awaitedID != 0 || s.applied.Position.Index < c.awaitedIndex {
 		return
 	}
 	if c.awaitedIndex > 0 && c.lagTicks <= leadership.MaxLagTicks {

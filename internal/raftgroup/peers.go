@@ -50,7 +50,8 @@ func (p *peerSet) checkAddress(a address) error {
 func (p *peerSet) callAll(method *rpc.Method[address, report], done func(map[uint64]*report)) {
 	responses, awaitedCount := make(map[uint64]*report), len(p.ids)+1
 	countResponse := func() {
-		if awaitedCount--; awaitedCount == 0 {
+		awaitedCount--
+		if awaitedCount == 0 {
 			done(responses)
 		}
 	}

@@ -107,7 +107,8 @@ func (p *Prober) startRound() {
 		missingLeaderCount = p.countGroups()
 	}
 	countReply := func(reply *probeReply, err error) {
-		if awaitedCount--; err == nil {
+		awaitedCount--
+		if err == nil {
 			interval = min(interval, max(reply.Interval, ProbeInterval))
 		}
 		if err == nil && reply.Leader {
@@ -119,7 +120,8 @@ func (p *Prober) startRound() {
 			p.onRound(hasLeader)
 		}
 		if awaitedCount == 0 {
-			if p.interval = interval; !hasLeader {
+			p.interval = interval
+			if !hasLeader {
 				p.interval = ProbeInterval
 			}
 		}

@@ -58,7 +58,8 @@ func (s *session) processReady() {
 		if s.detached || s.node == nil {
 			return
 		}
-		if s.updateServing(); s.detached || !s.node.HasReady() {
+		s.updateServing()
+		if s.detached || !s.node.HasReady() {
 			return
 		}
 		ready := s.node.Ready()
@@ -132,7 +133,8 @@ func (s *session) observeRole(state *raft.SoftState) {
 func (s *session) updateServing() {
 	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && s.hardState.Override <= s.applied.Override &&
 		s.hardState.Membership.Position.Index != 0 && !s.archiver.isArchiveAwaited()
-	if s.objection = ""; s.leaderTerm != 0 && s.archiver.objection != "" {
+	s.objection = ""
+	if s.leaderTerm != 0 && s.archiver.objection != "" {
 		s.objection, serving = s.archiver.objection, false
 	} else if serving {
 		s.objection = s.checkServing()

@@ -198,7 +198,8 @@ func (rec *recovery) awaitYieldingPeers(unusable *unusableDisk) {
 func (rec *recovery) handleUnhealthyGroup(unusable *unusableDisk) {
 	r := rec.replica
 	r.config.Loop.After(minReopenDelay, func() { rec.awaitHealthyGroup(unusable) })
-	if unusable.unhealthyCount++; unusable.unhealthyCount%unhealthyCountPerRepair != 0 {
+	unusable.unhealthyCount++
+	if unusable.unhealthyCount%unhealthyCountPerRepair != 0 {
 		return
 	}
 	if rec.haltedReport != nil && rec.haltedReport.Incomplete && rec.haltedReport.Last.Index == 0 && !errors.Is(rec.haltCause, errOtherHistory) {
@@ -239,7 +240,8 @@ func (rec *recovery) retryUnreadableDisk() {
 func (rec *recovery) end(next func()) {
 	r := rec.replica
 	s := r.session
-	if rec.unusable = nil; s == nil {
+	rec.unusable = nil
+	if s == nil {
 		next()
 		return
 	}

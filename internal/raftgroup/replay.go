@@ -75,7 +75,8 @@ func (p *replayer) tick() {
 		p.probeArchive()
 		return
 	}
-	if p.waitTicks--; p.isLocating || health.lastError != nil {
+	p.waitTicks--
+	if p.isLocating || health.lastError != nil {
 		health.failedTicks++
 	}
 	if p.waitTicks <= 0 && (p.isNeeded || p.isRollback || s.node != nil) {
@@ -119,7 +120,8 @@ func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
 		p.isNeeded = false
 		return true
 	}
-	if p.reportedGeneration = summary.generation; !p.isNeeded {
+	p.reportedGeneration = summary.generation
+	if !p.isNeeded {
 		p.isNeeded = true
 		p.compareWithArchive()
 	}
@@ -175,7 +177,8 @@ func (p *replayer) compareWithArchive() {
 		head, err = s.config.Archive.FindHead(ctx)
 		return err
 	}, func(err error) {
-		if p.isLocating, p.waitTicks = false, archiveRetryTicks; err != nil {
+		p.isLocating, p.waitTicks = false, archiveRetryTicks
+		if err != nil {
 			health.lastError, health.cause, health.isReachable = err, err.Error(), false
 			return
 		}
@@ -361,7 +364,8 @@ func (p *replayer) prepareReplayedTerm(term uint64) {
 func (p *replayer) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) {
 	p.session.post(func() {
 		for byteCount := 0; len(entries) > 0 && byteCount < maxMessageBytes; entries = entries[1:] {
-			if byteCount += len(entries[0].GetData()); !p.session.applier.applyAndComplete(entries[0]) {
+			byteCount += len(entries[0].GetData())
+			if !p.session.applier.applyAndComplete(entries[0]) {
 				return
 			}
 		}

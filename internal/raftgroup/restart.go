@@ -106,7 +106,8 @@ func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
 			}
-			if *query = (peerQuery{err: err, report: response}); err == nil {
+			*query = (peerQuery{err: err, report: response})
+			if err == nil {
 				s.voters.adoptMembership(response.Membership)
 			}
 			rule.finishRound()

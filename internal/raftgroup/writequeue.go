@@ -96,7 +96,8 @@ func (queue *writeQueue) startWrite() {
 	for len(queue.requests) > 0 && !queue.requests[0].needsDisk() {
 		done := queue.requests[0].done
 		queue.requests = queue.requests[1:]
-		if done(); queue.isBusy || s.detached {
+		done()
+		if queue.isBusy || s.detached {
 			return // The callback has started a write, or ended the session.
 		}
 	}

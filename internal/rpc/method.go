@@ -151,7 +151,8 @@ func (m *Method[Request, Reply]) HandleFrom(mux *Mux, handler func(callerName st
 			}
 			buffer := replyBuffers.Get().(*[]byte)
 			encoded := m.appendReply((*buffer)[:0], reply)
-			if done(encoded, nil); cap(encoded) < minReferencedBytes {
+			done(encoded, nil)
+			if cap(encoded) < minReferencedBytes {
 				*buffer = encoded
 			}
 			replyBuffers.Put(buffer)

@@ -228,7 +228,8 @@ func (s *session) receiveReplies(replies *frameReader) error {
 func (s *session) completeCalls(records []byte) error {
 	var closure error
 	err := visitRecords(records, func(reply record) {
-		if closure = cmp.Or(closure, decodeClosure(reply)); closure == nil {
+		closure = cmp.Or(closure, decodeClosure(reply))
+		if closure == nil {
 			s.completeCall(reply)
 		}
 	})

@@ -39,7 +39,8 @@ func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery
 	serials := mtc.SerialRange{Start: mtc.NewSerial(logNumber, start), End: mtc.NewSerial(logNumber, min(end, start+maxNamedEntries))}
 	if query.SetID != 0 {
 		var next mtc.Serial
-		if serials, next = findMembers(&events.Sets, query.SetID, serials.Start, mtc.NewSerial(logNumber, end)); serials.Start == serials.End {
+		serials, next = findMembers(&events.Sets, query.SetID, serials.Start, mtc.NewSerial(logNumber, end))
+		if serials.Start == serials.End {
 			reply(&sequencerapi.CertificateNames{Next: next}, nil)
 			return
 		}
@@ -61,7 +62,8 @@ func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery
 func findMembers(sets *logstore.SetIndex, setID uint64, start, end mtc.Serial) (members mtc.SerialRange, next mtc.Serial) {
 	if block := sets.FindBlock(setID, start); block != nil {
 		for serial := range block.From(start) {
-			if members.Start = cmp.Or(members.Start, serial); serial >= min(end, members.Start+maxNamedEntries) {
+			members.Start = cmp.Or(members.Start, serial)
+			if serial >= min(end, members.Start+maxNamedEntries) {
 				break
 			}
 			members.End = serial + 1

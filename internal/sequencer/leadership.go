@@ -70,19 +70,22 @@ func (l *leadership) confirmRoot(proposed *state.Seal, done func(error)) {
 		if err == nil && reply.Root == proposed.Root {
 			err = checkClockOffset(l.loop.Now().Unix(), reply.Time, "another replica")
 		}
-		if confirmed = err == nil && reply.Root == proposed.Root; confirmed {
+		confirmed = err == nil && reply.Root == proposed.Root
+		if confirmed {
 			done(nil)
 			return
 		}
 		if err == nil {
 			err = fmt.Errorf("another replica has the root %v for size %d, this one %v", reply.Root, proposed.Size, proposed.Root)
-			if otherRoots[reply.Root]++; otherRoots[reply.Root] > (len(peers)+1)/2 {
+			otherRoots[reply.Root]++
+			if otherRoots[reply.Root] > (len(peers)+1)/2 {
 				l.replica.Halt(fmt.Errorf("%w: a majority disagrees: %w", raftgroup.ErrCorrupt, err))
 				return
 			}
 		}
 		failures = errors.Join(failures, err)
-		if awaitedCount--; awaitedCount == 0 {
+		awaitedCount--
+		if awaitedCount == 0 {
 			done(fmt.Errorf("no replica confirms the root: %w", failures))
 		}
 	}

@@ -63,7 +63,8 @@ func (m *MirrorMonitor) pollProbes() {
 	}
 	reason, interval := "", s.replica.GetProbeInterval()
 	if slices.Contains(responding, false) {
-		if interval = raftgroup.ProbeInterval; !s.config.hasQuorum(responding, s.loop.Now()) {
+		interval = raftgroup.ProbeInterval
+		if !s.config.hasQuorum(responding, s.loop.Now()) {
 			reason = "no quorum of mirrors responds"
 		}
 	}
@@ -128,7 +129,8 @@ func (m *MirrorMonitor) AssessMirrors(status *Status) (outage string, warnings [
 		if err != nil && mirror.Error == "" {
 			mirror.Error = err.Error()
 		}
-		if usable[i] = mirror.Error == "" && !mirror.Excluded; !usable[i] {
+		usable[i] = mirror.Error == "" && !mirror.Excluded
+		if !usable[i] {
 			failingIDs = append(failingIDs, mirror.ID)
 			warnings = append(warnings, fmt.Sprintf("mirror %v fails: %s", mirror.ID, cmp.Or(mirror.Error, "it claims a checkpoint beyond the log")))
 		}

@@ -109,7 +109,8 @@ func (o *Offline) AddRounds(rounds []OfflineRound) error {
 func (o *Offline) appendRun(now time.Time, run *sequencerapi.Run) error {
 	for index := range run.Entries {
 		entry := &run.Entries[index]
-		if entry.Deadline = computeDeadline(entry, now.Unix()); entry.Deadline == 0 {
+		entry.Deadline = computeDeadline(entry, now.Unix())
+		if entry.Deadline == 0 {
 			return fmt.Errorf("entry %d of shard %d would be a null entry at %v", run.FirstSequence+uint64(index), run.Shard, now)
 		}
 	}

@@ -18,7 +18,8 @@ type revocationBatcher struct {
 }
 
 func (b *revocationBatcher) enqueue(loop eventloop.Loop, run func()) {
-	if b.waiting = append(b.waiting, run); len(b.waiting) > 1 {
+	b.waiting = append(b.waiting, run)
+	if len(b.waiting) > 1 {
 		return
 	}
 	flush := func() {

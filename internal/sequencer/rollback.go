@@ -200,7 +200,8 @@ func (d *rollbackDetector) queryReader(index int, done func(error)) {
 			}
 			d.skipCRLNumbers(head.CRLNumber)
 			d.compareClosedLogs(readers[index], head, d.getFirstCheckedLog(), func(err error) {
-				if d.history.closedLogsCompared[index] = err == nil; err != nil {
+				d.history.closedLogsCompared[index] = err == nil
+				if err != nil {
 					done(err)
 					return
 				}

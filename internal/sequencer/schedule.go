@@ -141,7 +141,8 @@ func (s *runScheduler) closeSlot() {
 	s.proposedSlotCount++
 	pendingCount := len(runs) + 1
 	countResult := func() {
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			s.proposedSlotCount--
 			s.isSealDue = true
 			s.postChange()

@@ -121,7 +121,8 @@ func (a *sealRecordAttempt) reportFailures() {
 
 // countResponse ends one of the pending calls.
 func (a *sealRecordAttempt) countResponse(nodeName string, err error) {
-	if a.pendingCount--; err != nil {
+	a.pendingCount--
+	if err != nil {
 		a.failures = append(a.failures, fmt.Sprintf("%s (%v)", nodeName, err))
 	}
 	if a.pendingCount == 0 && a.hasFallenBack {
@@ -171,7 +172,8 @@ func (a *sealRecordAttempt) callMirrors(signed *mirrorapi.SignedSeal) {
 		}
 		a.pendingCount++
 		mirrorclient.AddSeal(a.loop, mirror.Transport, signed, func(err error) {
-			if hasStored[i] = err == nil; err == nil && a.config.hasQuorum(hasStored, a.loop.Now()) {
+			hasStored[i] = err == nil
+			if err == nil && a.config.hasQuorum(hasStored, a.loop.Now()) {
 				a.finish(nil)
 			}
 			a.countResponse(mirror.describe(), err)

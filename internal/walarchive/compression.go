@@ -72,7 +72,8 @@ func decompressContent(compressed []byte) ([]byte, error) {
 	for input.hasMore() {
 		block := input.readBytes()
 		length, err := s2.DecodedLen(block)
-		if size += length; err != nil || length > blockBytes {
+		size += length
+		if err != nil || length > blockBytes {
 			return nil, errMalformed
 		}
 		blocks = append(blocks, block)

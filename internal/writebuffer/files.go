@@ -95,7 +95,8 @@ func (c *fileCatalog) adoptFiles(tables []pebble.SSTableInfo, isLowest bool, pre
 			run[i] = &storedFile{smallest: table.Smallest.UserKey, largest: table.Largest.UserKey, failure: errUseDatabase}
 			continue
 		}
-		if run[i] = previous[path]; run[i] == nil {
+		run[i] = previous[path]
+		if run[i] == nil {
 			run[i] = &storedFile{path: path, smallest: table.Smallest.UserKey, largest: table.Largest.UserKey, isLowest: isLowest}
 		}
 		c.files[path] = run[i]
@@ -163,7 +164,8 @@ func (c *fileCatalog) loadIndex(file *storedFile) {
 		return
 	}
 	opened, err := c.options.FS.Open(file.path, vfs.RandomReadsOption)
-	if file.failure = err; err != nil {
+	file.failure = err
+	if err != nil {
 		return
 	}
 	index, err := loadFileIndex(c.options, opened, file)
@@ -180,7 +182,8 @@ func (c *fileCatalog) loadIndex(file *storedFile) {
 func (c *fileCatalog) unloadIndex(file *storedFile, failure error) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	if file.failure = failure; file.index != nil {
+	file.failure = failure
+	if file.index != nil {
 		_ = file.index.file.Close() // It was only read.
 		c.loadedCount.Add(-1)
 		c.indexBytes.Add(-file.index.countBytes())

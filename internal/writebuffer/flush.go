@@ -169,7 +169,8 @@ func (w *tableWriter) writeRecords(records *cursor, end []byte) error {
 		if err := w.writeRecord(next); err != nil {
 			return err
 		}
-		if records.advance(); len(records.addresses)%keysPerYield == 0 {
+		records.advance()
+		if len(records.addresses)%keysPerYield == 0 {
 			yieldThread()
 		}
 	}

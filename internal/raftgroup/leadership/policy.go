@@ -87,7 +87,8 @@ func (p *Policy) SelectTransfer(o *Observation) Transfer {
 	if p.updateSuperiorTimes(o) {
 		return p.selectMoreEligibleFollower(o)
 	}
-	if p.confirmationTime += o.Interval; p.confirmationTime >= transferConfirmationTime<<max(p.BackoffCount-1, 0) {
+	p.confirmationTime += o.Interval
+	if p.confirmationTime >= transferConfirmationTime<<max(p.BackoffCount-1, 0) {
 		p.BackoffCount, p.LatencyBackoffCount = 0, 0
 	}
 	return p.selectPreferredFollower(o)
@@ -142,10 +143,12 @@ func (p *Policy) selectPreferredFollower(o *Observation) Transfer {
 		p.stableTime = 0
 		return Transfer{}
 	}
-	if p.lagTicks++; o.Followers[index].AppliedIndex >= p.awaitedIndex {
+	p.lagTicks++
+	if o.Followers[index].AppliedIndex >= p.awaitedIndex {
 		p.awaitedIndex, p.lagTicks = o.LastIndex, 0
 	}
-	if p.stableTime += o.Interval; p.lagTicks >= MaxLagTicks {
+	p.stableTime += o.Interval
+	if p.lagTicks >= MaxLagTicks {
 		p.stableTime = 0
 	}
 	if o.Now-p.lastAttemptTime > 4*o.PreferredDelay<<maxBackoffDoublings {

@@ -174,7 +174,8 @@ func (l *Log) Entries(start, end, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var byteCount uint64
 	for index := start; index < end; index++ {
 		location := l.entries[index-l.Base.Index-1]
-		if byteCount += uint64(location.size); len(entries) > 0 && (byteCount > maxBytes || l.ReadsOneEntry) {
+		byteCount += uint64(location.size)
+		if len(entries) > 0 && (byteCount > maxBytes || l.ReadsOneEntry) {
 			break
 		}
 		entry := location.cached

@@ -132,7 +132,8 @@ func (w *Writer) rewriteTail(contents []byte) (err error) {
 	}
 	w.buffer = contents
 	err = w.Sync()
-	if w.buffer = nil; err != nil {
+	w.buffer = nil
+	if err != nil {
 		return errors.Join(err, w.fs.Remove(temporaryPath))
 	}
 	if err := w.fs.Rename(temporaryPath, w.GetSegmentPath(w.active.Number)); err != nil {

@@ -29,7 +29,8 @@ func assignSets(events []sequencerapi.Event, thisUpdate int64, maxEntryCount int
 			continue
 		}
 		partition := &partitions[sequencerapi.SelectCRLPartition(time.Unix(revoked.NotAfter, 0))]
-		if entryCount += revoked.Serials.Count(); entryCount <= maxEntryCount {
+		entryCount += revoked.Serials.Count()
+		if entryCount <= maxEntryCount {
 			partition.entrySets = append(partition.entrySets, revoked)
 		} else {
 			partition.rangeSets = append(partition.rangeSets, revoked)

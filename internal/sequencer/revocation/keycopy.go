@@ -79,7 +79,8 @@ func (k *KeyCopier) sendKeys(peer rpc.Caller, progress *keyCopy, blocked []seque
 		k.Post(func() {
 			if err == nil {
 				progress.checkTime = k.Loop.Monotonic() + keyCheckInterval
-				if progress.keyCount = end; reply.KeyCount < end {
+				progress.keyCount = end
+				if reply.KeyCount < end {
 					progress.keyCount = 0
 				}
 				k.onProgress()

@@ -223,7 +223,8 @@ func (s *Service) Recover(ctx context.Context, request *sequencerapi.RecoveryReq
 			results, waitCount = append(results, result), 0
 		case status.LogNumber <= request.CloseLog:
 			_, err := sequencerapi.MoveToNextLog.Call(s.Sequencer, &sequencerapi.NextLogRequest{LogNumber: status.LogNumber, Abandon: true}, callTimeout)
-			if waitCount++; err == nil {
+			waitCount++
+			if err == nil {
 				results = append(results, fmt.Sprintf("Log %d is closed.", status.LogNumber))
 			} else if !errors.Is(err, rpc.ErrRejected) || waitCount > maxWaitCount { // It is rejected if the sequencer has halted.
 				return results, err

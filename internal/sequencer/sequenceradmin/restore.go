@@ -107,7 +107,8 @@ func (r *restore) selectMirror(ctx context.Context) error {
 	var group sync.WaitGroup
 	for i, mirror := range r.mirrors {
 		group.Go(func() {
-			if responses[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
+			responses[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint)
+			if errs[i] == nil {
 				pending[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathPendingCheckpoint)
 			}
 		})

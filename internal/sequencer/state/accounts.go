@@ -52,7 +52,8 @@ func ListAccounts(database pebble.Reader, request *sequencerapi.AccountsRequest)
 		scannedCount, byteCount := 0, 0
 		for iterator.First(); iterator.Valid(); iterator.Next() {
 			key := bytes.Clone(iterator.Key()[len(upper):])
-			if scannedCount++; scannedCount > maxScannedAccountCount || byteCount >= sequencerapi.MaxAccountBatchBytes {
+			scannedCount++
+			if scannedCount > maxScannedAccountCount || byteCount >= sequencerapi.MaxAccountBatchBytes {
 				page.NextKey = key
 				return nil
 			}

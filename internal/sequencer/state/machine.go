@@ -312,7 +312,8 @@ func (m *Machine) applyCertification(batch *pebble.Batch, certified *Certificati
 
 func (m *Machine) appendBatch(record *sequencerapi.BatchRecord) error {
 	log := &m.Logs[record.LogNumber-1]
-	if log.CertifiedSize = record.End; record.IsAbandoned {
+	log.CertifiedSize = record.End
+	if record.IsAbandoned {
 		log.AbandonedCount += record.End - record.Start
 	}
 	batches := m.store.GetLog(record.LogNumber).Batches

@@ -75,7 +75,8 @@ func (d *objectDirectory) loadObjects(fileNames []string, isWritable bool) error
 			last.size = 0
 			d.setLocation(lastName, last)
 		}
-		if d.lastSegmentNumber = number; !hasCorruptTail || len(headers) > 0 {
+		d.lastSegmentNumber = number
+		if !hasCorruptTail || len(headers) > 0 {
 			segments = append(segments, loaded)
 		}
 	}
@@ -100,7 +101,8 @@ func (d *objectDirectory) readHeaders(source *segment, isWritable bool) (headers
 		return nil, false, err
 	}
 	source.size.Store(info.Size())
-	if headers = source.readIndex(d.fileSystem); headers != nil {
+	headers = source.readIndex(d.fileSystem)
+	if headers != nil {
 		return headers, false, nil
 	}
 	file, err := d.fileSystem.Open(source.path)
@@ -158,7 +160,8 @@ func (d *objectDirectory) setLocation(fileName string, added location) {
 func (d *objectDirectory) removeLocation(fileName string) (removed location, existed bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if _, removed, existed = d.locations.Delete(fileName); removed.segment != nil {
+	_, removed, existed = d.locations.Delete(fileName)
+	if removed.segment != nil {
 		removed.segment.objectCount--
 	}
 	return removed, existed
