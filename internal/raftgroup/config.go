@@ -1,6 +1,3 @@
-// Package raftgroup replicates a state machine with go.etcd.io/raft/v3 and keeps its state in
-// Pebble. Unlike plain Raft, it stays safe when a replica returns with an old or empty disk.
-// docs/design/replication.md describes the protocol.
 package raftgroup
 
 import (

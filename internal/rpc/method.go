@@ -1,6 +1,3 @@
-// Package rpc carries calls between the nodes of a cluster. Calls and replies travel in batches
-// on one long-lived connection per pair of nodes, authenticated by mutual TLS, because a message
-// sent alone costs more CPU than a signature check.
 package rpc
 
 import (

@@ -1,8 +1,3 @@
-// Package sequencer is the role that assigns log indexes, signs checkpoints, collects the mirrors'
-// cosignatures, allocates landmarks and records revocations. docs/design/log.md describes the protocol and
-// the invariants I1 to I7 that comments refer to.
-//
-// Package state has the deterministic state machine that every replica runs. A leader only reads it, and proposes commands.
 package sequencer
 
 import (

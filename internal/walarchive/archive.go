@@ -1,17 +1,3 @@
-// Package walarchive keeps one complete, ordered and encrypted copy of a Raft group outside the group: a snapshot of
-// its state, and the log after it. The objects of a group are
-//
-//	GROUP/log/GENERATION-INDEX    consecutive entries; both numbers are inverted, so that the newest is listed first
-//	GROUP/manifest/SEQUENCE       the root of a snapshot; the number is inverted
-//	GROUP/blob/SEQUENCE-HASH      a part of a snapshot, uploaded for the manifest SEQUENCE
-//	GROUP/kept/SEQUENCE-FROM-TO   exempts a manifest and the log generations FROM to TO from pruning
-//
-// Objects are immutable and are created only if absent. Any caller may be paused between two store calls for any time,
-// and may belong to a deposed leader or a cloned group. Archive.Append, Archive.ReadLog and SnapshotWriter explain
-// why that is harmless.
-//
-// All calls block. With a parallelism of at most 1 they start no goroutine and read no clock, and random values do
-// not affect the control flow, so a deterministic simulation can run them.
 package walarchive
 
 import (
