@@ -1,5 +1,7 @@
 package sequencerapi
 
+//msgp:ignore RecoveryRequest
+
 // RecoveryRequest contains the options of `mtca admin recover`.
 type RecoveryRequest struct {
 	// OmittedNodes contains the readers and mirrors without which the sequencer continues: reader-N, mirror-N or a mirror's ID.
