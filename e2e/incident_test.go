@@ -44,7 +44,7 @@ func TestIncidentProcedureUnderLoad(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t)
 	cluster, checkCommand := s.Cluster, newAdminCommandChecker(t, s.Cluster)
-	checkHistory := startRecordedLoad(t, cluster)
+	checkHistory := startRecordedLoad(t, cluster, "--no-retry")
 	prompt, lagging := cluster.NewSubscriber(t), cluster.NewSubscriber(t)
 	replaced, unaffected := obtainCertificate(t, prompt, "replaced.test"), obtainCertificate(t, prompt, "unaffected.test")
 	first, second := obtainCertificate(t, lagging, "first.test"), obtainCertificate(t, lagging, "second.test")
