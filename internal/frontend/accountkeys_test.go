@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -78,7 +79,7 @@ func TestKeyChangeAfterASlowClaimTakesEffectOnlyWithItsRetry(t *testing.T) {
 	node, _ := startNodes(t, 1)
 	owner, next := node.registerAccount(generateKey()), testutil.Must(acmeclient.NewAccount(generateKey()))
 	delayReply := func(forward func() ([]byte, error)) ([]byte, error) {
-		time.Sleep(responseTimeout - shardapi.AccountLease)
+		time.Sleep(call.ResponseTimeout - shardapi.AccountLease)
 		return forward()
 	}
 	node.shards[0].interceptOnce(shardapi.ClaimKey.ID(), delayReply)
@@ -108,7 +109,7 @@ func TestSlowKeyChangeSucceedsAfterALookUpOfItsNewKey(t *testing.T) {
 	owner, next := node.registerAccount(generateKey()), testutil.Must(acmeclient.NewAccount(generateKey()))
 	for _, expectsAccount := range []bool{false, true} {
 		node.shards[0].interceptOnce(shardapi.ClaimKey.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
-			time.Sleep(responseTimeout - shardapi.AccountLease)
+			time.Sleep(call.ResponseTimeout - shardapi.AccountLease)
 			return forward()
 		})
 		if err := node.client.ChangeKey(t.Context(), owner, next); err != nil { // The second attempt may time out after its commit.

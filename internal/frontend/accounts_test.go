@@ -8,6 +8,8 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/accounts"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -47,13 +49,13 @@ func TestRepeatedAccountUpdateDoesNotUndoALaterOne(t *testing.T) {
 
 	// The account no longer shows whether the update committed.
 	first.loseNextUpdateReply(func() (err error) {
-		for i := 0; i <= maxUpdateIDCount && err == nil; i++ {
+		for i := 0; i <= accounts.MaxUpdateIDCount && err == nil; i++ {
 			err = second.setContact(owner, fmt.Sprint(i))
 		}
 		return err
 	})
 	checkProblem(t, first.setContact(owner, "first"), acme.ServerInternal)
-	first.checkContact(owner, fmt.Sprint(maxUpdateIDCount))
+	first.checkContact(owner, fmt.Sprint(accounts.MaxUpdateIDCount))
 
 	// An update that lost against another one is applied afterwards.
 	first.shards[0].interceptOnce(shardapi.UpdateAccount.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
@@ -81,14 +83,14 @@ func TestCachedAccountYieldsToAnotherWithTheSameVersion(t *testing.T) {
 	first, second := startNodes(t, 1)
 	owner := first.registerAccount(generateKey())
 	id, _ := first.urls.parseAccount(owner.URL)
-	backup := testutil.Must(first.fetchAccount(id, responseTimeout)).Account
+	backup := testutil.Must(first.store.Fetch(id, call.ResponseTimeout)).Account
 	testutil.RequireNoError(t, first.setContact(owner, "lost"))
 	second.checkContact(owner, "lost")
 
 	restored := startShard(t, 0, rpc.LocalCaller{Mux: newFakeSequencer(), Role: rpc.RoleShard})
 	testutil.Must(shardapi.ClaimKey.Call(restored, &shardapi.ClaimRequest{
 		Thumbprint: backup.Thumbprint, Claim: shardapi.KeyClaim{Account: id}, NewAccount: backup,
-	}, responseTimeout))
+	}, call.ResponseTimeout))
 	for _, node := range []*testNode{first, second} {
 		node.changeSettings(func(settings *Settings) { settings.Shards = append(settings.Shards[:0:0], restored) })
 	}

@@ -2,12 +2,12 @@ package frontend
 
 import (
 	"bytes"
-	"encoding/binary"
 	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/profile"
 )
@@ -45,18 +45,18 @@ const (
 )
 
 // Controller returns the gate at which the frontend's connections pay for handshakes and input.
-func (f *Frontend) Controller() *admission.Controller { return f.gate }
+func (f *Frontend) Controller() *admission.Controller { return f.controller }
 
-// describeWork sets e.work. It precedes the signature check, so that a refusal is cheap. message is nil in a GET request.
-func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Message) {
-	work := &e.work
-	*work = admission.Work{Client: admission.IdentifyAddress(e.Address), Cost: requestCost, Size: int64(1 + len(e.Body)/usualBodySize), Path: e.Path}
-	work.Connection = e.Connection
+// describeWork sets the admission.Work of c. It precedes the signature check, so that a refusal is cheap. message is nil in a GET request.
+func (f *Frontend) describeWork(c *requestContext, requestClass class, message *jws.Message) {
+	work := &c.ctx.Work
+	*work = admission.Work{Client: admission.IdentifyAddress(c.Address), Cost: requestCost, Size: int64(1 + len(c.Body)/usualBodySize), Path: c.Path}
+	work.Connection = c.Connection
 	if requestClass == classLookup {
 		work.Kind = admission.Lookup
 	}
 	if message == nil {
-		work.Client.Account = admission.SelectAnonymousAccount(e.Path)
+		work.Client.Account = admission.SelectAnonymousAccount(c.Path)
 		return
 	}
 	work.Payload = message.Payload
@@ -67,11 +67,11 @@ func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Me
 	// The claimed account only divides the share of the request's own network, and only if it exists.
 	id, isKnown := f.urls.parseAccount(header.KeyID)
 	if isKnown {
-		e.lease, isKnown = f.accounts.GetIfPresent(id)
+		c.lease, isKnown = f.store.FindLease(id)
 	}
 	switch {
 	case isKnown:
-		work.Client.Account = identifyAccount(id)
+		work.Client.Account = call.IdentifyAccount(id)
 	case header.JWK != nil: // Most registrations have the same payload.
 		work.Client.Account, work.Payload = admission.SelectAnonymousAccount(string(header.JWK)), header.JWK
 	default:
@@ -83,7 +83,7 @@ func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Me
 		nameCount := min(max(bytes.Count(message.Payload, []byte("{"))-1, 1), profile.MaxIdentifierCount)
 		work.Cost, work.IsOrder = work.Cost+nameCost*time.Duration(nameCount), isKnown
 	case classOrderStep, classAuthorizationStep:
-		work.Kind, work.Step = admission.Priority, f.findStep(e.resource, requestClass)
+		work.Kind, work.Step = admission.Priority, f.findStep(c.resource, requestClass)
 	case classRevocation:
 		work.Kind = admission.Priority
 	}
@@ -92,14 +92,11 @@ func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Me
 // reportCertificate is called once for an order of client, after its entry was committed.
 func (f *Frontend) reportCertificate(client admission.Client, state *shardapi.OrderState) {
 	cost := requestCost + nameCost*time.Duration(len(state.Order.Identifiers))
-	f.gate.ReportCompletion(client, cost)
+	f.controller.ReportCompletion(client, cost)
 	if state.Serial != 0 {
-		f.gate.ReportCertification(cost)
+		f.controller.ReportCertification(cost)
 	}
 }
-
-// identifyAccount returns the random part of id.
-func identifyAccount(id shardapi.AccountID) uint64 { return binary.BigEndian.Uint64(id[len(id)-8:]) }
 
 // findStep returns the zero Step unless resource names a recent order.
 func (f *Frontend) findStep(resource string, requestClass class) admission.Step {

@@ -16,10 +16,10 @@ func TestClientChoosesNeitherItsIdentityNorItsCost(t *testing.T) {
 	subscriber.account.URL = f.urls.formatAccount(pathAccount, known)
 	subscriber.post(t, pathAccount+"/"+known.String(), "")
 	describe := func(requestClass class, resource string, id shardapi.AccountID, payload string) admission.Work {
-		e := &exchange{Request: &httpsserver.Request{Address: subscriber.address}, resource: resource}
+		c := &requestContext{Request: &httpsserver.Request{Address: subscriber.address}, resource: resource}
 		header := jws.Header{Algorithm: "ES256", KeyID: f.urls.formatAccount(pathAccount, id)}
-		f.describeWork(e, requestClass, &jws.Message{Header: header, Payload: []byte(payload)})
-		return e.work
+		f.describeWork(c, requestClass, &jws.Message{Header: header, Payload: []byte(payload)})
+		return c.ctx.Work
 	}
 
 	anonymousClients := map[admission.Client]bool{}

@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -21,7 +20,8 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
-	"heliotrope.example/mtca/internal/frontend/httpsserver"
+	"heliotrope.example/mtca/internal/frontend/accounts"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
@@ -51,14 +51,14 @@ type auditFixture struct {
 func newAuditFixture(t *testing.T) *auditFixture {
 	generateKey := func() *ecdsa.PrivateKey { return testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
 	key := generateKey()
-	frontend := newTestFrontend(t, newStatelessShard(testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))))
+	log := make(logChannel, 10)
+	frontend := newTestFrontend(t, newStatelessShard(encodeKey(key)), func(config *Config) { config.Recorder = newLoggingRecorder(t, log) })
 	f := &auditFixture{
-		T: t, frontend: frontend, log: make(logChannel, 10), client: &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}},
+		T: t, frontend: frontend, log: log, client: &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}},
 		owner: testutil.Must(acmeclient.NewAccount(key)), impostor: testutil.Must(acmeclient.NewAccount(generateKey())),
 	}
 	f.owner.URL = frontend.urls.formatAccount(pathAccount, shardapi.AccountID{})
 	f.impostor.URL = f.owner.URL
-	frontend.config.Recorder = newLoggingRecorder(t, f.log)
 	return f
 }
 
@@ -88,7 +88,7 @@ func TestRejectionNamesOnlyAnAccountThatSignedIt(t *testing.T) {
 func (n *testNode) listRecords(kind audit.Kind) (entries []*audit.Entry) {
 	n.t.Helper()
 	for next := new(audit.Cursor); next != nil; {
-		page := testutil.Must(audit.Find.Call(n.getShard(0), &audit.FindRequest{Query: audit.Query{Kinds: []audit.Kind{kind}}, Start: *next}, time.Minute))
+		page := testutil.Must(audit.Find.Call(n.view.GetShard(0), &audit.FindRequest{Query: audit.Query{Kinds: []audit.Kind{kind}}, Start: *next}, time.Minute))
 		testutil.RequireNoError(n.t, audit.VisitRecords(page.Records, func(record *audit.Record, _ []byte) { entries = append(entries, record.Describe(nil)) }))
 		next = page.Next
 	}
@@ -96,11 +96,14 @@ func (n *testNode) listRecords(kind audit.Kind) (entries []*audit.Entry) {
 }
 
 // startAuditedNode returns a frontend that sends its records to its shard, and whose client has no budget left if isExhausted.
+// Each account has a budget of two changes.
 func startAuditedNode(t *testing.T, isExhausted bool) *testNode {
-	node, _ := startNodes(t, 1)
-	node.config.Recorder = testutil.Must(audit.NewRecorder(audit.RecorderConfig{
-		SpoolDirectory: t.TempDir(), Now: time.Now, Logger: node.config.Logger, ListShards: func() []rpc.Caller { return []rpc.Caller{node.getShard(0)} },
-	}))
+	node, _ := startConfiguredNodes(t, 1, func(config *Config, shards []rpc.Caller) {
+		config.AccountChangeBudget = audit.NewBudget(time.Hour, 2)
+		config.Recorder = testutil.Must(audit.NewRecorder(audit.RecorderConfig{
+			SpoolDirectory: t.TempDir(), Now: time.Now, Logger: config.Logger, ListShards: func() []rpc.Caller { return shards },
+		}))
+	})
 	var sender sync.WaitGroup // It delivers the records that a slow shard has left on the disk.
 	sender.Go(func() { node.config.Recorder.Run(t.Context()) })
 	t.Cleanup(sender.Wait)
@@ -114,8 +117,7 @@ func TestAccountChangesBeyondTheBudgetsSucceedWithoutRecords(t *testing.T) {
 	for isExhausted, expectedCount := range map[bool]int{false: changeCount, true: 2} {
 		t.Run(fmt.Sprint("exhausted=", isExhausted), func(t *testing.T) {
 			node := startAuditedNode(t, isExhausted)
-			node.accountChanges = audit.NewBudget(time.Hour, 2)
-			owner, request := node.registerAccount(generateKey()), acme.AccountRequest{Contact: make([]string, maxContactCount)}
+			owner, request := node.registerAccount(generateKey()), acme.AccountRequest{Contact: make([]string, accounts.MaxContactCount)}
 			for i := range changeCount {
 				for j := range request.Contact { // The budget of a network regains the size of these contacts in 40 s.
 					request.Contact[j] = fmt.Sprintf("mailto:%d-%d@%stest", i, j, strings.Repeat("label.", 40))
@@ -133,12 +135,12 @@ func TestAccountChangesBeyondTheBudgetsSucceedWithoutRecords(t *testing.T) {
 
 func TestOnlyTheRecordOfARepeatedRevocationRequestNeedsABudget(t *testing.T) {
 	node := startAuditedNode(t, true)
-	e := &exchange{Request: &httpsserver.Request{Address: netip.IPv6Loopback()}}
+	ctx := &call.Context{Address: netip.IPv6Loopback()}
 	for i := range 100 {
-		e.subject.identifiers = append(e.subject.identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: fmt.Sprint(strings.Repeat("label.", 40), i, ".test")})
+		ctx.Subject.Identifiers = append(ctx.Subject.Identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: fmt.Sprint(strings.Repeat("label.", 40), i, ".test")})
 	}
 	for _, isRevoked := range []bool{false, true, true} {
-		testutil.RequireNoError(t, node.recordRevocationRequest(e, isRevoked, 0, false))
+		testutil.RequireNoError(t, node.certificateHandler.revoker.RecordRequest(ctx, isRevoked, 0, false))
 	}
 	testutil.WaitUntil(t, time.Minute, func() error {
 		ids := map[string]bool{} // A retry repeats the ID.
@@ -157,12 +159,12 @@ type undecidedValidator struct{ acceptingValidator }
 
 func (undecidedValidator) Validate(context.Context, validation.Request) ([]byte, *acme.Problem) {
 	evidence := validation.Evidence{Version: 1, Perspectives: []string{"a"}, PerspectiveCount: 5}
-	return rpc.Encode(&evidence), newUnavailable("no quorum")
+	return rpc.Encode(&evidence), call.NewUnavailable("no quorum")
 }
 
 func TestUndecidedValidationIsRecorded(t *testing.T) {
 	f := newAuditFixture(t)
-	f.frontend.config.Validator = undecidedValidator{}
+	f.frontend.setValidator(undecidedValidator{})
 	id := shardapi.AuthorizationID{Order: shardapi.NewOrderID(0, time.Now())}
 	f.post(f.owner, f.frontend.urls.formatChallenge(id, acme.ChallengeHTTP01), "{}", http.StatusOK) // The challenge stays open.
 	if text := <-f.log; !strings.Contains(text, "validation-undecided address=::1") || !strings.Contains(text, "quorum=1/5") {
@@ -178,9 +180,11 @@ func (undecidedCAAValidator) CheckCAA(ctx context.Context, _ string, _ []validat
 }
 
 func TestUndecidedCAACheckIsRecorded(t *testing.T) {
-	node, _ := startNodes(t, 1)
 	log := make(logChannel, 100)
-	node.config.Validator, node.config.Recorder = undecidedCAAValidator{}, newLoggingRecorder(t, log)
+	node, _ := startConfiguredNodes(t, 1, func(config *Config, _ []rpc.Caller) {
+		config.Validator = undecidedCAAValidator{}
+		config.Recorder = newLoggingRecorder(t, log)
+	})
 	owner := node.registerAccount(generateKey())
 	order := node.prepareOrder(owner, "a.test")
 	_ = node.finalize(owner, order, generateKey()) // The order stays open, with or without an error.

@@ -9,26 +9,43 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/accounts"
+	"heliotrope.example/mtca/internal/frontend/blockedkeys"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/frontend/nonce"
+	"heliotrope.example/mtca/internal/sigverify"
 )
 
 // redeemTimeout bounds the wait for the frontend that issued a nonce. A client answers badNonce
 // by repeating the request with a nonce from this frontend.
 const redeemTimeout = time.Second
 
+// authenticator verifies the signatures of requests, and owns the frontend's nonces.
+type authenticator struct {
+	urls        urlSet
+	number      uint16 // Config.Number
+	nonces      *nonce.Issuer
+	verifier    *sigverify.Verifier
+	view        *cluster.View
+	store       *accounts.Store
+	service     *accounts.Service
+	blockedKeys *blockedkeys.Set
+}
+
 // authenticate checks the JWS of a POST request (RFC 8555, Sections 6.2 to 6.5), and sets
-// e.payload, e.key and e.account.
-func (f *Frontend) authenticate(e *exchange, message *jws.Message, target endpoint) (err error) {
+// c.payload, c.key and c.account.
+func (a *authenticator) authenticate(c *requestContext, message *jws.Message, target endpoint) (err error) {
 	// An endpoint for GET accepts POST-as-GET too (RFC 8555, Section 6.3).
-	header, allowed := &message.Header, cmp.Or(target.signer, signerAccount)
-	if path, ok := strings.CutPrefix(header.URL, f.config.BaseURL); !ok || path != e.Path {
+	header := &message.Header
+	allowed := cmp.Or(target.signer, signerAccount)
+	if path, ok := strings.CutPrefix(header.URL, a.urls.base); !ok || path != c.Path {
 		problemType := acme.Unauthorized
 		if header.URL == "" {
 			problemType = acme.Malformed
 		}
-		return acme.NewProblem(problemType, `JWS "url" is %.300q, expected %.300q`, header.URL, f.config.BaseURL+e.Path)
+		return acme.NewProblem(problemType, `JWS "url" is %.300q, expected %.300q`, header.URL, a.urls.base+c.Path)
 	}
 	isCertificateKey := allowed == signerAccount|signerKey && header.JWK != nil
 	if !isCertificateKey || !strings.HasPrefix(header.Algorithm, "ML-DSA-") {
@@ -42,62 +59,54 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, target endpoi
 	case header.JWK != nil && allowed&signerKey == 0:
 		return acme.NewProblem(acme.Malformed, `this request must have "kid" instead of "jwk"`)
 	case header.JWK != nil:
-		e.key, err = parseKey(header.JWK)
+		c.key, err = parseKey(header.JWK)
 	default:
-		if e.account, err = f.resolveKeyID(e, header.KeyID); err == nil {
-			e.key = e.account.key
+		c.account, err = a.resolveKeyID(c, header.KeyID)
+		if err == nil {
+			c.key = c.account.Key
 		}
 	}
 	if err != nil {
 		return err
 	}
-	if err := e.key.Verify(f.verifier, message); err != nil {
-		e.isRepeatedKeyChange = allowed&signerReplacedKey != 0 && f.isLastKeyChange(e, message)
-		if !e.isRepeatedKeyChange {
+	if err := c.key.Verify(a.verifier, message); err != nil {
+		c.isRepeatedKeyChange = allowed&signerReplacedKey != 0 && a.isLastKeyChange(c, message)
+		if !c.isRepeatedKeyChange {
 			return acme.NewProblem(acme.Malformed, "%v", err)
 		}
 	}
-	e.isVerified = true
-	e.ReleaseBody()
-	if !f.redeemNonce(e, header.Nonce) {
+	c.isVerified = true
+	if c.account != nil {
+		c.ctx.AccountID = &c.account.ID
+	}
+	c.ReleaseBody()
+	if !a.redeemNonce(c, header.Nonce) {
 		return describeBadNonce(header.Nonce)
 	}
-	if e.account != nil {
-		if err := f.checkAccountStatus(e.account); err != nil {
+	if c.account != nil {
+		if err := c.account.CheckStatus(a.blockedKeys); err != nil {
 			return err
 		}
 	}
-	if err := f.CheckBlockedKeys(); err != nil && (!target.allowsStaleKeys || !f.IsReady()) {
+	if err := a.blockedKeys.CheckAge(); err != nil && (!target.allowsStaleKeys || a.blockedKeys.GetConfirmationTime() == nil) {
 		return err
 	}
-	if e.account != nil {
-		e.work.Client.Account = identifyAccount(e.account.ID)
+	if c.account != nil {
+		c.ctx.Work.Client.Account = call.IdentifyAccount(c.account.ID)
 	}
-	e.payload = message.Payload
+	c.payload = message.Payload
+	c.ctx.IsPoll = len(c.payload) == 0
 	return nil
 }
 
-// checkAccountStatus refuses an account that is deactivated, is suspended or has a blocked key.
-func (f *Frontend) checkAccountStatus(owner *account) error {
-	switch {
-	case owner.Deactivated:
-		return newDeactivatedProblem()
-	case owner.Suspended:
-		return newSuspendedProblem()
-	case f.isKeyBlocked(owner.keyHash):
-		return newBlockedAccountProblem()
-	}
-	return nil
-}
-
-func parseRequest(e *exchange) (*jws.Message, error) {
-	if e.ContentType != acme.MediaTypeJOSE {
-		if mediaType, _, _ := mime.ParseMediaType(e.ContentType); mediaType != acme.MediaTypeJOSE {
-			return nil, acme.NewProblem(acme.Malformed, "Content-Type is %.100q, expected %s", e.ContentType, acme.MediaTypeJOSE).
+func parseRequest(c *requestContext) (*jws.Message, error) {
+	if c.ContentType != acme.MediaTypeJOSE {
+		if mediaType, _, _ := mime.ParseMediaType(c.ContentType); mediaType != acme.MediaTypeJOSE {
+			return nil, acme.NewProblem(acme.Malformed, "Content-Type is %.100q, expected %s", c.ContentType, acme.MediaTypeJOSE).
 				WithStatus(http.StatusUnsupportedMediaType)
 		}
 	}
-	message, err := jws.Parse(e.Body, e.Body[len(e.Body):])
+	message, err := jws.Parse(c.Body, c.Body[len(c.Body):])
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "%.300s", err.Error())
 	}
@@ -122,17 +131,9 @@ func parseKey(jwk []byte) (*jws.Key, error) {
 	return key, nil
 }
 
-func newSuspendedProblem() *acme.Problem {
-	return acme.NewProblem(acme.Unauthorized, "account is suspended by the CA")
-}
-
-func newDeactivatedProblem() *acme.Problem {
-	return acme.NewProblem(acme.Unauthorized, "account is deactivated").WithStatus(http.StatusUnauthorized)
-}
-
-func (f *Frontend) resolveKeyID(e *exchange, keyID string) (found *account, err error) {
-	if id, ok := f.urls.parseAccount(keyID); ok {
-		found, err = f.getLeasedAccount(e, id)
+func (a *authenticator) resolveKeyID(c *requestContext, keyID string) (found *accounts.Account, err error) {
+	if id, ok := a.urls.parseAccount(keyID); ok {
+		found, c.isAccountFetched, err = a.store.GetLeased(&c.ctx, id, c.lease)
 	}
 	if found == nil && err == nil {
 		err = acme.NewProblem(acme.AccountDoesNotExist, "account %.300q does not exist", keyID)
@@ -140,19 +141,19 @@ func (f *Frontend) resolveKeyID(e *exchange, keyID string) (found *account, err 
 	return found, err
 }
 
-func (f *Frontend) redeemNonce(e *exchange, text string) bool {
+func (a *authenticator) redeemNonce(c *requestContext, text string) bool {
 	parsed, ok := nonce.Parse(text)
 	if !ok {
 		return false
 	}
-	if parsed.Frontend() == f.config.Number {
-		return f.nonces.Redeem(parsed)
+	if parsed.Frontend() == a.number {
+		return a.nonces.Redeem(parsed)
 	}
-	frontends := f.settings.Load().Frontends
+	frontends := a.view.Load().Frontends
 	if int(parsed.Frontend()) >= len(frontends) {
 		return false
 	}
-	reply, err := redeemNonce.Call(frontends[parsed.Frontend()], &redeemRequest{parsed}, min(redeemTimeout, e.getTimeout()))
+	reply, err := redeemNonce.Call(frontends[parsed.Frontend()], &redeemRequest{parsed}, min(redeemTimeout, c.ctx.GetTimeout()))
 	return err == nil && reply.Accepted
 }
 
@@ -162,13 +163,4 @@ func describeBadNonce(text string) *acme.Problem {
 	}
 	// acme.sh recognizes badNonce by this text.
 	return acme.NewProblem(acme.BadNonce, "JWS has an invalid anti-replay nonce: %.64q", text)
-}
-
-// requireOwner refuses a request for an object of another account.
-func (e *exchange) requireOwner(owner shardapi.AccountID) error {
-	if e.account.ID != owner {
-		return acme.NewProblem(acme.Unauthorized, "the resource belongs to another account")
-	}
-	e.gate.ConfirmStep(&e.work)
-	return nil
 }

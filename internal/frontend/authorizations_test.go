@@ -15,16 +15,16 @@ func TestResumedChallengeKeepsItsKeyAuthorization(t *testing.T) {
 	first, second := startNodes(t, 1)
 	owner, next := first.registerAccount(generateKey()), testutil.Must(acmeclient.NewAccount(generateKey()))
 	order := first.createOrder(owner, newOrderRequest("a.test"))
-	first.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+	first.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem {
 		<-t.Context().Done()
 		return nil
-	}}
-	second.config.Validator = scriptedValidator{validate: func(request validation.Request) *acme.Problem {
+	}})
+	second.setValidator(scriptedValidator{validate: func(request validation.Request) *acme.Problem {
 		if request.KeyAuthorization != owner.KeyAuthorization(request.Token) {
 			return acme.NewProblem(acme.Unauthorized, "wrong key authorization")
 		}
 		return nil
-	}}
+	}})
 	first.validateOrder(owner, order)
 	testutil.RequireNoError(t, first.client.ChangeKey(t.Context(), owner, next))
 	testutil.WaitUntil(t, time.Minute, func() error {
@@ -40,11 +40,11 @@ func TestFailedChallengeIsNotTriedAgainAtAnotherFrontend(t *testing.T) {
 	first, second := startNodes(t, 1)
 	owner := first.registerAccount(generateKey())
 	var validationCount atomic.Int32
-	first.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+	first.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem {
 		validationCount.Add(1)
 		return acme.NewProblem(acme.Unauthorized, "wrong key authorization")
-	}}
-	second.config.Validator = first.config.Validator
+	}})
+	second.setValidator(first.getValidator())
 	order := first.createOrder(owner, newOrderRequest("a.test"))
 	url := second.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL
 	for _, node := range []*testNode{second, first} {

@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -31,7 +32,7 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 		mux := rpc.NewMux()
 		respondWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
 			backlog := backlog
-			if frontend := started.Load(); frontend != nil && frontend.heldPollCount.Load() > heldCount {
+			if frontend := started.Load(); frontend != nil && frontend.orderHandler.polls.heldPollCount.Load() > heldCount {
 				backlog.StallTime = 0
 			}
 			return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))}, Backlogs: []shardapi.Backlog{backlog}}
@@ -46,18 +47,18 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 		shards = append(shards, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
 	}
 	frontend := newTestFrontend(t, shards[0])
-	settings := frontend.settings.Load().Settings
+	settings := frontend.view.Load().Settings
 	settings.Shards, settings.OrderShardCount = shards, len(shards)
 	testutil.RequireNoError(t, frontend.Reload(settings))
 	testutil.WaitUntil(t, time.Minute, func() error {
-		for index, route := range frontend.settings.Load().routes {
+		for index, route := range frontend.view.Load().Routes {
 			if route.GetBacklog(0) != backlogs[index] {
 				return fmt.Errorf("the backlog of shard %d is %+v, expected %+v", index, route.GetBacklog(0), backlogs[index])
 			}
 		}
 		return nil
 	})
-	frontend.heldPollCount.Store(heldCount)
+	frontend.orderHandler.polls.heldPollCount.Store(heldCount)
 	started.Store(frontend)
 	client := &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}}
 	account := testutil.Must(acmeclient.NewAccount(key))
@@ -118,10 +119,10 @@ func TestOrderEndsWithTheStallWhileFewPollsAreDelayed(t *testing.T) {
 func TestPollIsDelayedWithoutTheShardWhileItsBacklogStalls(t *testing.T) {
 	t.Parallel()
 	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
-	frontend.heldPollCount.Store(0) // The stall does not end.
+	frontend.orderHandler.polls.heldPollCount.Store(0) // The stall does not end.
 	startTime, response := time.Now(), post(newOrderPath(), "")
-	if status := decodeOrderStatus(t, response); status != acme.StatusProcessing || response.RetryAfterSeconds != 1 || time.Since(startTime) < holdTimeout {
-		t.Errorf("after %v the order is %s with Retry-After %d, expected processing and 1 after %v", time.Since(startTime), status, response.RetryAfterSeconds, holdTimeout)
+	if status := decodeOrderStatus(t, response); status != acme.StatusProcessing || response.RetryAfterSeconds != 1 || time.Since(startTime) < call.LongPollTimeout {
+		t.Errorf("after %v the order is %s with Retry-After %d, expected processing and 1 after %v", time.Since(startTime), status, response.RetryAfterSeconds, call.LongPollTimeout)
 	}
 }
 
@@ -131,10 +132,10 @@ func TestPollIsDelayedBeforeItsRetryAfter(t *testing.T) {
 	id := shardapi.NewOrderID(0, time.Now())
 	path := pathOrder + "/" + id.String()
 	delay := time.Duration(post(path, "").RetryAfterSeconds) * time.Second
-	if !frontend.polls.isDue(id, time.Now().Add(delay)) {
+	if !frontend.orderHandler.polls.schedule.isDue(id, time.Now().Add(delay)) {
 		t.Errorf("the poll is not due after its Retry-After of %v", delay)
 	}
-	frontend.polls.setDueTime(id, time.Now().Add(time.Minute)) // The delay may have been a second.
+	frontend.orderHandler.polls.schedule.setDueTime(id, time.Now().Add(time.Minute)) // The delay may have been a second.
 	if status := decodeOrderStatus(t, post(path, "")); status != acme.StatusValid {
 		t.Errorf("at an early poll the order is %s, expected a hold until it is valid", status)
 	}
@@ -157,14 +158,14 @@ func TestFullBacklogRejectsNewOrdersBeforeAuthentication(t *testing.T) {
 func TestFullBacklogRejectsOnlyTheOrdersOfItsCA(t *testing.T) {
 	t.Parallel()
 	frontend, _ := startBacklogFrontend(t, 0, shardapi.Backlog{StallTime: time.Hour, IsFull: true})
-	settings := frontend.settings.Load().Settings
+	settings := frontend.view.Load().Settings
 	addFurtherCAs(&settings)
 	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: firstCAID.String(), Count: 50}, {Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: 50}}
-	testutil.RequireNoError(t, errors.Join(frontend.Reload(settings), frontend.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules})))
+	testutil.RequireNoError(t, errors.Join(frontend.Reload(settings), frontend.view.AdoptRules(&shardapi.RuleList{Version: 1, Rules: rules})))
 	for index := range 20 {
 		order := &shardapi.Order{Identifiers: []acme.Identifier{{Value: fmt.Sprint("site", index, ".test")}}}
-		ca := testutil.Must(frontend.selectIssuer(frontend.settings.Load(), order.Identifiers[0]))
-		if err := frontend.checkIssuer(frontend.settings.Load(), order); errors.Is(err, rpc.ErrOverloaded) != (ca.ID == firstCAID) || frontend.isBacklogFull() {
+		ca := testutil.Must(frontend.view.SelectIssuer(frontend.view.Load(), order.Identifiers[0]))
+		if err := frontend.view.CheckIssuer(frontend.view.Load(), order); errors.Is(err, rpc.ErrOverloaded) != (ca.ID == firstCAID) || frontend.view.IsBacklogFull() {
 			t.Errorf("an order for CA %v gives the error %v, or all orders are rejected", ca.ID, err)
 		}
 	}

@@ -20,6 +20,8 @@ import (
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/blockedkeys"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -47,7 +49,7 @@ func newFakeLog(delayedKeys ...mtc.Hash) rpc.Caller {
 }
 
 func replaceLogCallers(frontend *Frontend, readers, sequencer rpc.Caller) {
-	settings := frontend.settings.Load().Settings
+	settings := frontend.view.Load().Settings
 	settings.CAs = slices.Clone(settings.CAs)
 	settings.CAs[0].Readers, settings.CAs[0].Sequencer = readers, sequencer
 	_ = frontend.Reload(settings) // The other settings were valid before.
@@ -77,7 +79,7 @@ func startAccountFrontend(t *testing.T, path string) (frontend *Frontend, keyHas
 func newOutdatedReader() rpc.Caller {
 	mux := rpc.NewMux()
 	readerapi.ListBlockedKeys.Handle(mux, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
-		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(maxBlockedKeyAge)}, nil) })
+		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(blockedkeys.MaxAge)}, nil) })
 	})
 	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 }
@@ -139,7 +141,7 @@ func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 	caller := rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 	frontend := newTestFrontend(t, caller)
 	replaceLogCallers(frontend, caller, unavailableCaller{})
-	if _, err := frontend.fetchIssuance(frontend.getFirstIssuer(), mtc.NewSerial(1, 0), time.Minute); err != nil || !isShardCalled {
+	if _, err := frontend.certificateHandler.records.FetchIssuance(frontend.getFirstIssuer(), mtc.NewSerial(1, 0), time.Minute); err != nil || !isShardCalled {
 		t.Errorf("the lookup has the error %v, and called the shard: %t", err, isShardCalled)
 	}
 }
@@ -199,9 +201,14 @@ func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
 func expireKeyList(node *testNode, blockedKeys ...mtc.Hash) (endOutage func()) {
 	mux, isDown, requested := rpc.NewMux(), new(atomic.Bool), make(chan struct{}, 1)
 	isDown.Store(true)
+	var hasExpired atomic.Bool
 	readerapi.ListBlockedKeys.Handle(mux, func(request *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
 		if !isDown.Load() {
 			time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{Hashes: blockedKeys, Next: 1}, nil) })
+			return
+		}
+		if request.Start == 0 && !request.Wait && !hasExpired.Swap(true) {
+			reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(blockedkeys.MaxAge)}, nil)
 			return
 		}
 		if request.Start == 0 && !request.Wait { // The follower has stored its last confirmation.
@@ -216,7 +223,6 @@ func expireKeyList(node *testNode, blockedKeys ...mtc.Hash) (endOutage func()) {
 		settings.CAs[0].Readers, settings.Frontends = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}, settings.Frontends[:1]
 	})
 	<-requested
-	node.blockedKeys.confirmationTime.Store(new(time.Now().Add(-maxBlockedKeyAge)))
 	return func() { isDown.Store(false) }
 }
 
@@ -251,6 +257,8 @@ type keyListReader struct {
 	// isBlocking adds a key before each reply.
 	isBlocking   atomic.Bool
 	requestCount atomic.Int64
+	// outdatedEvents, if set, makes the next copy from position 1 an hour old, and replaces events after it.
+	outdatedEvents atomic.Pointer[[]mtc.Hash]
 }
 
 func newKeyListReader(events ...mtc.Hash) *keyListReader {
@@ -268,6 +276,10 @@ func newKeyListReader(events ...mtc.Hash) *keyListReader {
 			if position := sequencerapi.EventPosition(index); position >= request.Start && hash != (mtc.Hash{}) && len(keys.Hashes) < readerapi.MaxListedKeys {
 				keys.Hashes, keys.Next = append(keys.Hashes, hash), position+1
 			}
+		}
+		if next := r.outdatedEvents.Load(); next != nil && request.Start == 1 && !request.Wait {
+			keys.AgeNanoseconds = int64(time.Hour)
+			r.events.Store(r.outdatedEvents.Swap(nil))
 		}
 		return keys
 	})
@@ -311,14 +323,9 @@ func TestKeyThatIsBlockedAtAReusedPositionIsRejected(t *testing.T) {
 func TestOutdatedListOfBlockedKeysIsReadFromItsStart(t *testing.T) {
 	frontend, keyHash, post := startAccountFrontend(t, "")
 	reader := newKeyListReader(mtc.Hash{}, mtc.Hash{1})
-	connection := &interceptor{Caller: reader}
-	replaceLogCallers(frontend, connection, reader)
+	replaceLogCallers(frontend, reader, reader)
 	reader.waitForRequests(t)
-	connection.interceptOnce(readerapi.ListBlockedKeys.ID(), func(func() ([]byte, error)) ([]byte, error) {
-		frontend.getFirstIssuer().keyListTime.Store(new(time.Now().Add(-time.Hour)))
-		reader.events.Store(&[]mtc.Hash{keyHash, {1}})
-		return nil, rpc.ErrUnavailable
-	})
+	reader.outdatedEvents.Store(&[]mtc.Hash{keyHash, {1}})
 	reader.waitForRequests(t)
 	if status := post(""); status != http.StatusUnauthorized {
 		t.Errorf("status %d, expected 401", status)
@@ -333,10 +340,10 @@ func TestContinuouslyBlockedKeysKeepTheListCurrent(t *testing.T) {
 	reader.waitForRequests(t)
 	startTime := time.Now()
 	reader.waitForRequests(t)
-	if frontend.blockedKeys.confirmationTime.Load().Before(startTime) {
+	if frontend.blockedKeys.GetConfirmationTime().Before(startTime) {
 		t.Fatal("no reply with keys has confirmed the list")
 	}
-	testutil.RequireNoError(t, frontend.confirmAccountKey(&exchange{startTime: time.Now(), account: new(account)}))
+	testutil.RequireNoError(t, frontend.blockedKeys.ConfirmAccountKey(&call.Context{StartTime: time.Now()}, mtc.Hash{}))
 }
 
 func TestFullPageOfBlockedKeysConfirmsNothing(t *testing.T) {

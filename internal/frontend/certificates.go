@@ -1,127 +1,150 @@
 package frontend
 
 import (
-	"errors"
-	"fmt"
+	"math/rand/v2"
 	"mime"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/api/shardapi"
-	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/certificates"
+	"heliotrope.example/mtca/internal/frontend/orders"
 )
 
-// errBadProof marks an answer of a reader that does not verify, so that another reader is asked.
-var errBadProof = errors.New("reader's proof does not verify")
+// An overloaded frontend postpones a landmark-relative download by this time and up to as much again.
+// A postponed request costs a signature check, so it must not return soon.
+const overloadDelaySeconds = 10
 
-// issuedEntry holds the parts of a certificate that do not depend on its form.
-type issuedEntry struct {
-	issuer        *issuer
-	order         shardapi.OrderID
-	serial        mtc.Serial
-	entry         []byte
-	publicKeyInfo []byte
+// maxLandmarkDownloads bounds the downloads in progress, and so the queue that they can form at a shard or reader.
+const maxLandmarkDownloads = 512
+
+const (
+	// maxRenewalPollSeconds bounds how late a client learns of a moved window. Each Retry-After is random
+	// from minRenewalPollSeconds, so that the clients of one storm do not keep polling together.
+	minRenewalPollSeconds = 2 * 60 * 60
+	maxRenewalPollSeconds = 3 * 60 * 60
+)
+
+// certificateHandler serves downloads, renewal information and revocations.
+type certificateHandler struct {
+	urls          urlSet
+	controller    *admission.Controller
+	landmarkSlots *admission.Slots
+	service       *orders.Service
+	records       *certificates.Records
+	assembler     *certificates.Assembler
+	revoker       *certificates.Revoker
 }
 
-func (f *Frontend) newIssuedEntry(state *shardapi.OrderState, issuance *shardapi.Issuance) (*issuedEntry, error) {
-	ca, err := f.findOrderIssuer(state)
-	return &issuedEntry{ca, state.Order.ID, state.Serial, issuance.Entry, issuance.PublicKeyInfo}, err
-}
-
-func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
-	if err := e.requireEmptyPayload(); err != nil {
+func (h *certificateHandler) fetchIssuedEntry(c *requestContext) (*certificates.IssuedEntry, error) {
+	if err := c.requireEmptyPayload(); err != nil {
 		return nil, err
 	}
-	reply, err := f.fetchOrder(e, shardapi.OrderRequest{WithIssuance: true})
+	id, err := c.parseOrderID()
+	if err != nil {
+		return nil, err
+	}
+	reply, err := h.service.Fetch(&c.ctx, shardapi.OrderRequest{ID: id, WithIssuance: true})
 	if err != nil {
 		return nil, err
 	}
 	if reply.Issuance == nil {
-		return nil, newNotFound("certificate")
+		return nil, call.NewNotFound("certificate")
 	}
-	return f.newIssuedEntry(reply.State, reply.Issuance)
+	return h.assembler.NewIssuedEntry(reply.State, reply.Issuance)
 }
 
 // serveCertificate returns the standalone certificate (RFC 8555, Section 7.4.2;
 // draft-ietf-plants-merkle-tree-certs-09, Section 9.2).
-func (f *Frontend) serveCertificate(e *exchange) error {
-	// If another request's entry finalized the order, the proof for this frontend's entry fails.
-	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && recent.state.Serial != 0 && len(e.payload) == 0 {
-		if issued, err := f.newIssuedEntry(recent.state, recent.issuance); err == nil && f.writeStandalone(e, issued, &issued.issuer.routes.Readers) == nil {
-			return nil
-		}
+func (h *certificateHandler) serveCertificate(c *requestContext) error {
+	if h.serveRecentCertificate(c) {
+		return nil
 	}
-	issued, err := f.fetchIssuedEntry(e)
+	issued, err := h.fetchIssuedEntry(c)
 	if err != nil {
 		return err
 	}
-	return f.queryReaders(issued.issuer, func(reader rpc.Caller) error { return f.writeStandalone(e, issued, reader) })
+	certificate, err := h.assembler.BuildStandalone(&c.ctx, issued)
+	if err != nil {
+		return err
+	}
+	return h.writeStandalone(c, &certificate)
 }
 
-func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
-	prefetch := f.prefetchSubtree(reader, issued, e.getTimeout())
-	proof, err := readerapi.Prove.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
+// serveRecentCertificate reports whether it has served the entry that this frontend proposed, which needs no call to the shard.
+// If another request's entry finalized the order, the proof fails.
+func (h *certificateHandler) serveRecentCertificate(c *requestContext) bool {
+	id, _ := shardapi.ParseOrderID(c.resource)
+	state, issuance := h.service.TakeIssuance(id, c.account.ID)
+	if state == nil || len(c.payload) > 0 {
+		return false
+	}
+	issued, err := h.assembler.NewIssuedEntry(state, issuance)
 	if err != nil {
+		return false
+	}
+	certificate, err := h.assembler.BuildStandaloneFrom(&c.ctx, issued, &issued.Issuer.Routes.Readers)
+	return err == nil && h.writeStandalone(c, &certificate) == nil
+}
+
+func (h *certificateHandler) writeStandalone(c *requestContext, certificate *certificates.Certificate) error {
+	if err := c.writeCertificate(certificate); err != nil {
 		return err
 	}
-	signed, err := f.getSignedSubtree(e, reader, issued, proof.Subtree, prefetch)
-	if err != nil {
-		return err
-	}
-	if err := issued.checkProof(proof.Subtree, signed.hash, proof.Proof); err != nil {
-		return err
-	}
-	if err := f.writeCertificate(e, issued, signed.encoder, proof.Proof, issued.issuer.standaloneProperties); err != nil {
-		return err
-	}
-	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
+	c.response.Links = append(c.response.Links, formatLink(h.urls.formatOrder(pathLandmark, certificate.Order), "acme-optional-alternate"))
 	return nil
 }
 
-// queryReaders calls ask with the preferred reader and, if its answer does not verify, with each one.
-func (f *Frontend) queryReaders(ca *issuer, query func(reader rpc.Caller) error) error {
-	err := query(&ca.routes.Readers)
-	for i := 0; errors.Is(err, errBadProof) && i < len(ca.ReaderMembers); i++ {
-		f.config.Logger.Error("a reader returned wrong data", "error", err)
-		if retryError := query(ca.ReaderMembers[i]); !errors.Is(retryError, rpc.ErrUnavailable) {
-			err = retryError
-		}
+// serveLandmarkCertificate returns the landmark-relative certificate, or 202 before its landmark
+// exists. The download must not delay standalone certificates (draft-ietf-plants-merkle-tree-certs-09,
+// Section 9.1), so an overloaded frontend also answers 202, and calls no shard or reader.
+func (h *certificateHandler) serveLandmarkCertificate(c *requestContext) error {
+	slot, ok := h.landmarkSlots.Acquire(c.ctx.Work.Client, 1)
+	if ok {
+		defer slot.Release()
 	}
-	switch {
-	case errors.Is(err, errBadProof):
-		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
-	case errors.Is(err, rpc.ErrRejected):
-		return acme.NewProblem(acme.Malformed, "certificate has expired, or was abandoned with its log, and is no longer served").WithStatus(http.StatusNotFound)
+	if !ok || h.controller.IsOverloaded(c.ctx.Work.Client) {
+		c.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
+		return nil
 	}
-	return err
+	issued, err := h.fetchIssuedEntry(c)
+	if err != nil {
+		return err
+	}
+	certificate, delay, err := h.assembler.BuildLandmarkRelative(&c.ctx, issued)
+	if err != nil {
+		return err
+	}
+	if certificate.IssuedEntry == nil {
+		c.postponeDownload(delay.Seconds, delay.JitterSeconds)
+		return nil
+	}
+	return c.writeCertificate(&certificate)
 }
 
-// checkProof is the last check of I4 before a certificate leaves the CA.
-func (i *issuedEntry) checkProof(subtree mtc.Subtree, subtreeHash mtc.Hash, proof []mtc.Hash) error {
-	if hash, err := mtc.EvaluateInclusionProof(subtree, i.serial.Index(), mtc.HashLeaf(i.entry), proof); err != nil || hash != subtreeHash {
-		return fmt.Errorf("%w: %s in subtree %v", errBadProof, i.serial.Describe(), subtree)
-	}
-	return nil
+func (c *requestContext) postponeDownload(delaySeconds, jitterSeconds int) {
+	c.response.Status, c.response.RetryAfterSeconds = http.StatusAccepted, delaySeconds+rand.IntN(1+jitterSeconds)
 }
 
 // writeCertificate sends the certificate in the format that the client can use.
-func (f *Frontend) writeCertificate(e *exchange, issued *issuedEntry, encoder *mtc.PEMEncoder, proof []mtc.Hash, properties []byte) (err error) {
-	r := e.response
+func (c *requestContext) writeCertificate(certificate *certificates.Certificate) (err error) {
+	r := c.response
 	r.Status, r.ContentType, r.Body = http.StatusOK, acme.MediaTypeChain, r.BorrowBuffer()
-	withProperties := acceptsProperties(e.Accept)
+	withProperties := acceptsProperties(c.Accept)
 	if withProperties {
-		r.ContentType, r.Body = acme.MediaTypeChainWithProperties, append(r.Body, properties...)
+		r.ContentType, r.Body = acme.MediaTypeChainWithProperties, append(r.Body, certificate.Properties...)
 	}
-	if r.Body, err = encoder.AppendCertificate(r.Body, issued.entry, issued.publicKeyInfo, issued.serial, proof); err != nil {
+	r.Body, err = certificate.AppendPEM(r.Body)
+	if err != nil {
 		return err
 	}
 	// certbot and Apache reject a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
-	if !withProperties && (strings.HasPrefix(e.UserAgent, "CertbotACMEClient") || strings.Contains(e.UserAgent, " mod_md/")) {
-		r.Body = append(r.Body, issued.issuer.Certificate...)
+	if !withProperties && (strings.HasPrefix(c.UserAgent, "CertbotACMEClient") || strings.Contains(c.UserAgent, " mod_md/")) {
+		r.Body = append(r.Body, certificate.Issuer.Certificate...)
 	}
 	return nil
 }
@@ -139,4 +162,30 @@ func acceptsProperties(accept string) bool {
 		}
 	}
 	return false
+}
+
+// serveRenewalInfo implements RFC 9773, Section 4.
+func (h *certificateHandler) serveRenewalInfo(c *requestContext) error {
+	record, err := h.records.FetchByCertificateID(&c.ctx, c.resource)
+	if err != nil {
+		return err
+	}
+	if record.Status.IsStale {
+		return certificates.ErrStaleStatus
+	}
+	c.response.RetryAfterSeconds = minRenewalPollSeconds + rand.IntN(maxRenewalPollSeconds-minRenewalPollSeconds+1)
+	return c.writeEncoded(http.StatusOK, certificates.SuggestRenewal(record.Serial, record.Status).AppendJSON(c.response.BorrowBuffer()))
+}
+
+// revokeCertificate implements RFC 8555, Section 7.6.
+func (h *certificateHandler) revokeCertificate(c *requestContext) error {
+	var request acme.RevocationRequest
+	if err := c.decodePayload(&request); err != nil {
+		return err
+	}
+	if err := h.revoker.Revoke(&c.ctx, c.account, c.key, &request); err != nil {
+		return err
+	}
+	c.response.Status = http.StatusOK
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testlog"
@@ -33,12 +34,18 @@ func TestExpiredCertificateIsServedWhileAReaderHasItsProof(t *testing.T) {
 	readerapi.ProveLandmark.Handle(readers, func(_ *readerapi.SerialRequest, reply func(*readerapi.LandmarkProof, error)) {
 		reply(&readerapi.LandmarkProof{Ready: true, Landmark: 1, Subtree: subtree, SubtreeHash: mtc.HashLeaf(entry)}, nil)
 	})
-	node.getFirstIssuer().subtrees.Set(subtreeKey{1, subtree}, &signedSubtree{mtc.HashLeaf(entry), testutil.Must(mtc.NewPEMEncoder(subtree, nil))})
+	standalone := log.BuildStandalone(0)
+	respondWith(readers, readerapi.GetBatch, func(*readerapi.SerialRequest) readerapi.BatchRecord {
+		record := readerapi.BatchRecord{LogNumber: 1, End: 1}
+		record.Subtrees[0] = sequencerapi.SignedSubtree{Subtree: subtree, Hash: mtc.HashLeaf(entry), Cosignatures: testutil.Must(mtc.ParseCertificate(standalone)).Proof.Cosignatures}
+		return record
+	})
 	node.changeSettings(func(settings *Settings) {
+		settings.CAs[0].Verifier = ca.SelectSigners()[0].Verifier()
 		settings.CAs[0].Readers = rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend}
 	})
-	expected := string(pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: log.BuildCertificate(0, subtree, nil)}))
-	for _, path := range []string{pathCertificate, pathLandmark} {
+	for path, der := range map[string][]byte{pathCertificate: standalone, pathLandmark: log.BuildCertificate(0, subtree, nil)} {
+		expected := string(pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: der}))
 		node.shards[0].interceptOnce(shardapi.GetOrder.ID(), func(func() ([]byte, error)) ([]byte, error) { return reply, nil })
 		response, err := node.client.Post(t.Context(), owner, node.urls.formatOrder(path, order.ID), nil, nil)
 		if testutil.RequireNoError(t, err); string(response.Body) != expected {

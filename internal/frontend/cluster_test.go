@@ -18,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard"
@@ -94,6 +95,11 @@ type testNode struct {
 
 // startNodes starts two frontends that share shardCount shards, and applies changes to their settings.
 func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first, second *testNode) {
+	return startConfiguredNodes(t, shardCount, func(*Config, []rpc.Caller) {}, changes...)
+}
+
+// startConfiguredNodes is startNodes, and calls configure with the configuration of each frontend and the shards.
+func startConfiguredNodes(t *testing.T, shardCount int, configure func(*Config, []rpc.Caller), changes ...func(*Settings)) (first, second *testNode) {
 	t.Parallel()
 	sequencer := newFakeSequencer()
 	nodes, shards, frontends := make([]*testNode, 2), make([]rpc.Caller, shardCount), make([]rpc.Caller, 2)
@@ -101,7 +107,7 @@ func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first
 		shards[number] = startShard(t, uint16(number), rpc.LocalCaller{Mux: sequencer, Role: rpc.RoleShard})
 	}
 	for number := range nodes {
-		frontend := newNumberedFrontend(t, shards[0], uint16(number))
+		frontend := newNumberedFrontend(t, shards[0], uint16(number), func(config *Config) { configure(config, shards) })
 		nodes[number] = &testNode{Frontend: frontend, t: t, client: &acmeclient.Client{Transport: directTransport{frontend}}}
 		frontends[number] = rpc.LocalCaller{Mux: frontend.config.Mux, Role: rpc.RoleFrontend}
 	}
@@ -124,13 +130,13 @@ func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first
 }
 
 func (n *testNode) changeSettings(change func(*Settings)) {
-	settings := n.settings.Load().Settings
+	settings := n.view.Load().Settings
 	settings.CAs = slices.Clone(settings.CAs)
 	change(&settings)
 	testutil.RequireNoError(n.t, n.Reload(settings))
 }
 
-func (f *Frontend) getFirstIssuer() *issuer { return &f.settings.Load().issuers[0] }
+func (f *Frontend) getFirstIssuer() *cluster.Issuer { return &f.view.Load().Issuers[0] }
 
 func generateKey() *ecdsa.PrivateKey {
 	return testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))

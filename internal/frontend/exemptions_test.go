@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -22,15 +23,15 @@ func withStatus(change func(*readerapi.SerialStatus)) func(*Settings) {
 	return func(settings *Settings) {
 		log, mux := settings.CAs[0].Readers, rpc.NewMux()
 		respondWith(mux, readerapi.GetEntry, func(request *readerapi.EntryRequest) readerapi.EntryReport {
-			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
+			return *testutil.Must(readerapi.GetEntry.Call(log, request, call.ResponseTimeout))
 		})
 		respondWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
-			status := testutil.Must(readerapi.GetStatus.Call(log, request, responseTimeout))
+			status := testutil.Must(readerapi.GetStatus.Call(log, request, call.ResponseTimeout))
 			change(status)
 			return *status
 		})
 		respondWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
-			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, responseTimeout))
+			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, call.ResponseTimeout))
 		})
 		settings.CAs[0].Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 	}
@@ -55,9 +56,8 @@ func withOrderLimits(count int64) func(*Settings) {
 // failChallenge makes the first challenge of order fail.
 func (n *testNode) failChallenge(owner *acmeclient.Account, order *acmeclient.Order) {
 	n.t.Helper()
-	previous := n.config.Validator
-	defer func() { n.config.Validator = previous }()
-	n.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem { return acme.NewProblem(acme.Unauthorized, "wrong") }}
+	defer n.setValidator(n.getValidator())
+	n.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem { return acme.NewProblem(acme.Unauthorized, "wrong") }})
 	testutil.RequireNoError(n.t, n.post(owner, n.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL, struct{}{}, nil))
 	n.waitForOrder(order, acme.StatusInvalid)
 }
@@ -314,7 +314,7 @@ func TestRenewalMakesNoCallForTheLimits(t *testing.T) {
 
 func TestRenewalOfAnOrderThatWasPlacedByAccountIsNotCharged(t *testing.T) {
 	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
-	node.establishedShardCount.Store(2)
+	node.view.RecordEstablishedShard(1)
 	owner := node.registerAccount(generateKey())
 	id, _ := node.urls.parseAccount(owner.URL)
 	var name string
@@ -333,7 +333,7 @@ func TestRenewalOfAnOrderThatWasPlacedByAccountIsNotCharged(t *testing.T) {
 	})
 	node.setSecondShard(rpc.LocalCaller{Mux: upgraded, Role: rpc.RoleFrontend})
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if route := node.settings.Load().routes; route[0].MayHaveOrdersPlacedByAccount() || !route[1].MayHaveOrdersPlacedByAccount() {
+		if route := node.view.Load().Routes; route[0].MayHaveOrdersPlacedByAccount() || !route[1].MayHaveOrdersPlacedByAccount() {
 			return rpc.ErrUnavailable
 		}
 		return nil

@@ -17,6 +17,8 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/orders"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -100,7 +102,7 @@ func (n *testNode) waitForOrder(order *acmeclient.Order, expected acme.Status) (
 	n.t.Helper()
 	id := getOrderID(order)
 	testutil.WaitUntil(n.t, time.Minute, func() error {
-		state = testutil.Must(shardapi.GetOrder.Call(n.getShard(id.Shard()), &shardapi.OrderRequest{ID: id}, responseTimeout)).State
+		state = testutil.Must(shardapi.GetOrder.Call(n.view.GetShard(id.Shard()), &shardapi.OrderRequest{ID: id}, call.ResponseTimeout)).State
 		if status := state.Status(time.Now()); status == acme.StatusProcessing {
 			return fmt.Errorf("order is %s", status)
 		}
@@ -145,7 +147,7 @@ func TestFinalizationInProgressMeetsLaterRestrictions(t *testing.T) {
 	}
 	// Each delay arranges for pause to run between the finalize request and the storing of its entry.
 	delays := map[string]func(node *testNode, pause func()){
-		"slow CAA check": func(node *testNode, pause func()) { node.config.Validator = scriptedValidator{checkCAA: pause} },
+		"slow CAA check": func(node *testNode, pause func()) { node.setValidator(scriptedValidator{checkCAA: pause}) },
 		"failed write": func(node *testNode, pause func()) {
 			node.shards[0].interceptOnce(shardapi.FinalizeOrder.ID(), func(func() ([]byte, error)) ([]byte, error) {
 				pause()
@@ -166,7 +168,7 @@ func TestFinalizationInProgressMeetsLaterRestrictions(t *testing.T) {
 				})
 				go func() { finished <- node.finalize(s.owner, order, s.certificateKey) }()
 				<-paused
-				time.Sleep(slowCheckDelay)
+				time.Sleep(orders.SlowCheckDelay)
 				restrict(s)
 				close(released)
 				t.Log(<-finished)
@@ -184,9 +186,9 @@ func TestResumedFinalizationChecksItsKey(t *testing.T) {
 	first, second := startNodes(t, 1)
 	owner, key := first.registerAccount(generateKey()), generateKey()
 	order := first.prepareOrder(owner, "a.test")
-	testutil.Must(shardapi.FinalizeOrder.Call(first.getShard(0), &shardapi.FinalizeRequest{
+	testutil.Must(shardapi.FinalizeOrder.Call(first.view.GetShard(0), &shardapi.FinalizeRequest{
 		Stage: shardapi.FinalizationStarted, Issuance: shardapi.Issuance{Order: getOrderID(order), PublicKeyInfo: encodeKey(key)},
-	}, responseTimeout))
+	}, call.ResponseTimeout))
 	first.registerAccount(key)
 	testutil.RequireNoError(t, second.post(owner, order.URL, nil, nil))
 	checkProblem(t, first.waitForOrder(order, acme.StatusInvalid).Finalization.Problem, acme.BadCSR)
@@ -210,12 +212,12 @@ func TestCAACheckOverlapsTheKeyCheckButStoresNothingBeforeIt(t *testing.T) {
 	owner, key, hasCheckedCAA := node.registerAccount(generateKey()), generateKey(), make(chan struct{})
 	order := node.prepareOrder(owner, "a.test")
 	node.registerAccount(key)
-	node.config.Validator = scriptedValidator{checkCAA: sync.OnceFunc(func() { close(hasCheckedCAA) })}
+	node.setValidator(scriptedValidator{checkCAA: sync.OnceFunc(func() { close(hasCheckedCAA) })})
 	node.shards[0].interceptOnce(shardapi.GetKeyClaim.ID(), func(send func() ([]byte, error)) ([]byte, error) {
 		select {
 		case <-hasCheckedCAA:
-			time.Sleep(2 * slowCheckDelay)
-		case <-time.After(holdTimeout):
+			time.Sleep(2 * orders.SlowCheckDelay)
+		case <-time.After(call.LongPollTimeout):
 			t.Error("the CAA check waits for the check of the key")
 		}
 		return send()
@@ -231,7 +233,7 @@ func TestRepeatingARefusedCSRCausesNoFurtherCAACheck(t *testing.T) {
 	owner := node.registerAccount(key)
 	order := node.prepareOrder(owner, "a.test")
 	var checkCount atomic.Int32
-	node.config.Validator = scriptedValidator{checkCAA: func() { checkCount.Add(1) }}
+	node.setValidator(scriptedValidator{checkCAA: func() { checkCount.Add(1) }})
 	for range 10 {
 		checkProblem(t, node.finalize(owner, order, key), acme.BadCSR)
 	}
@@ -258,14 +260,5 @@ func TestEntryInFlightDoesNotOutliveADeactivation(t *testing.T) {
 		t.Log(node.finalize(owner, order, generateKey()))
 		testutil.RequireNoError(t, <-forwarded)
 		node.waitForOrder(order, expected)
-	}
-}
-
-func TestConvertedTimeAllowsForDifferentClockRates(t *testing.T) {
-	reading := clockReading{shardapi.LeaderTime{Monotonic: time.Minute}, time.Now()}
-	for offset, expected := range map[time.Duration]time.Duration{10 * time.Second: 69 * time.Second, -10 * time.Second: 49 * time.Second} {
-		if actual := reading.convertTime(reading.receiptTime.Add(offset)).Monotonic; actual != expected {
-			t.Errorf("the offset %v gives %v, expected %v", offset, actual, expected)
-		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -19,7 +20,7 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 	frontend := newTestFrontend(t, caller)
 	replaceLogCallers(frontend, caller, unavailableCaller{})
 	buildEntry := func() []byte {
-		return testutil.Must(frontend.settings.Load().Policy.BuildEntry("", newOrderRequest("a.test").Identifiers, encodeKey(generateKey()), time.Now()))
+		return testutil.Must(frontend.view.Load().Policy.BuildEntry("", newOrderRequest("a.test").Identifiers, encodeKey(generateKey()), time.Now()))
 	}
 	stored := buildEntry()
 	logged := [][]byte{stored, buildEntry(), mtc.NullEntry()}
@@ -34,7 +35,7 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 		return shardapi.IssuanceReply{Issuance: &shardapi.Issuance{Entry: stored}}
 	})
 	for index := range logged {
-		record := testutil.Must(frontend.fetchIssuance(frontend.getFirstIssuer(), mtc.NewSerial(1, uint64(index)), time.Minute))
+		record := testutil.Must(frontend.certificateHandler.records.FetchIssuance(frontend.getFirstIssuer(), mtc.NewSerial(1, uint64(index)), time.Minute))
 		if hasIssuance := record != nil && record.Issuance != nil; hasIssuance != (index == 0) || (record == nil) != (index == 2) {
 			t.Errorf("entry %d has the record %+v", index, record)
 		}
@@ -46,7 +47,7 @@ func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
 	caller := rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 	frontend := newTestFrontend(t, caller)
 	replaceLogCallers(frontend, caller, unavailableCaller{})
-	entry := testutil.Must(frontend.settings.Load().Policy.BuildEntry("", newOrderRequest("a.test").Identifiers, encodeKey(generateKey()), time.Now()))
+	entry := testutil.Must(frontend.view.Load().Policy.BuildEntry("", newOrderRequest("a.test").Identifiers, encodeKey(generateKey()), time.Now()))
 	respondWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
 		status.Location.Found = true
 		return status
@@ -65,8 +66,8 @@ func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
 		serial := mtc.NewSerial(1, uint64(index))
 		encode := base64.RawURLEncoding.EncodeToString
 		id := encode([]byte(frontend.getFirstIssuer().ID)) + "." + encode(new(big.Int).SetUint64(uint64(serial)).Bytes())
-		_, err := frontend.fetchByCertificateID(&exchange{startTime: time.Now()}, id)
-		if record := testutil.Must(frontend.fetchIssuance(frontend.getFirstIssuer(), serial, time.Minute)); record.IsUnverified != isPruned || (err != nil) != isPruned {
+		_, err := frontend.certificateHandler.records.FetchByCertificateID(&call.Context{StartTime: time.Now()}, id)
+		if record := testutil.Must(frontend.certificateHandler.records.FetchIssuance(frontend.getFirstIssuer(), serial, time.Minute)); record.IsUnverified != isPruned || (err != nil) != isPruned {
 			t.Errorf("pruned: %v; the record is unverified: %v; renewal information fails with %v", isPruned, record.IsUnverified, err)
 		}
 	}

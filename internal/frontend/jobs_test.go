@@ -39,7 +39,7 @@ func (v hangingValidator) Validate(_ context.Context, request validation.Request
 func TestHangingSitesDelayOnlyTheirOwnOrders(t *testing.T) {
 	hanging := newTestAccount(t)
 	validator := hangingValidator{started: make(chan struct{}), release: make(chan struct{})}
-	hanging.frontend.config.Validator = validator
+	hanging.frontend.setValidator(validator)
 	var held sync.WaitGroup
 	defer held.Wait()
 	defer close(validator.release)
@@ -77,7 +77,7 @@ func TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheLongPoll(t *testin
 	node, _ := startNodes(t, 1)
 	validator := hangingValidator{started: make(chan struct{}, 1), release: make(chan struct{})}
 	defer close(validator.release)
-	node.config.Validator = validator
+	node.setValidator(validator)
 	owner := node.registerAccount(generateKey())
 	url := node.findChallenge(owner, node.createOrder(owner, newOrderRequest("a.test")).Authorizations[0], acme.ChallengeHTTP01).URL
 	node.shards[0].interceptOnce(shardapi.RecordValidation.ID(), func(forward func() ([]byte, error)) ([]byte, error) {

@@ -21,7 +21,7 @@ func computeThumbprint(key *ecdsa.PrivateKey) shardapi.Thumbprint {
 
 func (n *testNode) generateKeyOnShard(shard uint16) *ecdsa.PrivateKey {
 	for {
-		if key := generateKey(); n.selectKeyShard(computeThumbprint(key)) == shard {
+		if key := generateKey(); SelectAccountShard(computeThumbprint(key), n.view.Load().AccountShardCount) == shard {
 			return key
 		}
 	}
@@ -126,7 +126,7 @@ func TestWitnessesProveNothingBeforeTheyHaveTheKeysOfAnEarlierVersion(t *testing
 
 	node.replaceShard(1, node.shards[1])
 	for _, witness := range shardapi.ListWitnesses(1, 3) {
-		testutil.WaitUntil(t, time.Minute, func() error { return node.copyKeys(1, witness) })
+		testutil.WaitUntil(t, time.Minute, func() error { return node.keys.CopyKeys(t.Context(), 1, witness) })
 	}
 	if index := slices.IndexFunc(thumbprints, func(thumbprint shardapi.Thumbprint) bool {
 		return thumbprint[0]%64 == 0 && !testutil.Must(shardapi.GetKeyMark.Call(node.shards[2], &shardapi.KeyMarkRequest{Thumbprint: thumbprint}, time.Minute)).IsMarked

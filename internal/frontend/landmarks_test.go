@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 )
 
@@ -19,11 +20,11 @@ func TestLandmarkDownloadYieldsToWaitingOrders(t *testing.T) {
 	subscriber := newTestAccount(t)
 	f, busy := subscriber.frontend, admission.IdentifyAddress(subscriber.address)
 	for range 2 { // The first uses up the budget for the rest of the test, and the second waits.
-		f.gate.Submit(&admission.Work{Client: busy, Cost: 24 * time.Hour}, ignoringWaiter{}, time.Now().Add(time.Hour))
+		f.controller.Submit(&admission.Work{Client: busy, Cost: 24 * time.Hour}, ignoringWaiter{}, time.Now().Add(time.Hour))
 	}
 	download := func(client admission.Client) (*httpsserver.Response, error) {
-		e := &exchange{response: new(httpsserver.Response), work: admission.Work{Client: client}}
-		return e.response, f.serveLandmarkCertificate(e)
+		c := &requestContext{response: new(httpsserver.Response), ctx: call.Context{Work: admission.Work{Client: client}}}
+		return c.response, f.certificateHandler.serveLandmarkCertificate(c)
 	}
 	if response, err := download(busy); err != nil || response.Status != http.StatusAccepted || response.RetryAfterSeconds < overloadDelaySeconds {
 		t.Errorf("response is %+v, error %v; expected status 202 with Retry-After", response, err)
@@ -35,7 +36,7 @@ func TestLandmarkDownloadYieldsToWaitingOrders(t *testing.T) {
 
 func TestLandmarkDownloadThatIsNotAdmittedIsPostponed(t *testing.T) {
 	subscriber := newTestAccount(t)
-	subscriber.frontend.gate.Wait(&admission.Work{Cost: 24 * time.Hour})
+	subscriber.frontend.controller.Wait(&admission.Work{Cost: 24 * time.Hour})
 	response := subscriber.post(t, pathLandmark+"/"+shardapi.NewOrderID(0, time.Now()).String(), "")
 	if response.Status != http.StatusAccepted || response.RetryAfterSeconds < overloadDelaySeconds {
 		t.Errorf("response is %+v, expected status 202 with Retry-After", response)

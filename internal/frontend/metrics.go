@@ -14,8 +14,6 @@ import (
 type metrics struct {
 	requests        *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
-	validations     *prometheus.CounterVec
-	pausedOrders    prometheus.Counter
 	// series holds the resolved metrics of each seriesKey, because a lookup by labels is slow.
 	series sync.Map
 }
@@ -40,18 +38,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "mtca_frontend_request_duration_seconds", Help: "Time from request to response, holds included.", Buckets: buckets,
 		}, []string{"endpoint"}),
-		validations: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "mtca_frontend_validations_total", Help: "Completed validations by challenge type and result.",
-		}, []string{"type", "result"}),
-		pausedOrders: factory.NewCounter(prometheus.CounterOpts{
-			Name: "mtca_frontend_paused_orders_total", Help: "New orders that were rejected for a paused name.",
-		}),
 	}
 }
 
 // observeRequest counts a request to the endpoint at path, which is empty for an unknown one.
-func (m *metrics) observeRequest(path string, e *exchange) {
-	key := seriesKey{path, e.response.Status}
+func (m *metrics) observeRequest(path string, c *requestContext) {
+	key := seriesKey{path, c.response.Status}
 	found, ok := m.series.Load(key)
 	if !ok {
 		key.path = strings.Clone(path)
@@ -61,5 +53,5 @@ func (m *metrics) observeRequest(path string, e *exchange) {
 	}
 	series := found.(*requestSeries)
 	series.count.Inc()
-	series.duration.Observe(time.Since(e.startTime).Seconds())
+	series.duration.Observe(time.Since(c.ctx.StartTime).Seconds())
 }

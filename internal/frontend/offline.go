@@ -1,17 +1,17 @@
 package frontend
 
 import (
-	"encoding/binary"
 	"strings"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/accounts"
 )
 
 // These functions tell a tool that fills shards offline where a frontend stores a record, and by which URL it serves it.
 
 // SelectAccountShard returns the shard of a new account.
 func SelectAccountShard(thumbprint shardapi.Thumbprint, shardCount int) uint16 {
-	return uint16(binary.BigEndian.Uint64(thumbprint[:]) % uint64(shardCount))
+	return accounts.SelectShard(thumbprint, shardCount)
 }
 
 // ResourceURLs holds the URLs of an account and of one of its valid orders.

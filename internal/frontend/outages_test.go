@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -31,7 +31,7 @@ func (n *testNode) setSecondShard(caller rpc.Caller) {
 
 func (n *testNode) waitForSecondShard(expectedDown bool) {
 	testutil.WaitUntil(n.t, time.Minute, func() error {
-		if isDown := n.settings.Load().routes[1].IsDown(); isDown != expectedDown {
+		if isDown := n.view.Load().Routes[1].IsDown(); isDown != expectedDown {
 			return fmt.Errorf("IsDown is %t", isDown)
 		}
 		return nil
@@ -78,14 +78,14 @@ func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
-	node.establishedShardCount.Store(2) // Otherwise the first shard is asked because the second was added.
+	node.view.RecordEstablishedShard(1) // Otherwise the first shard is asked because the second was added.
 	name := node.findName("a", 1)
 	node.obtain(owner, name)
 
 	node.setSecondShard(node.shards[1])
 	node.waitForSecondShard(false)
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if len(node.settings.Load().routes[0].ListDiversions()) == 0 {
+		if len(node.view.Load().Routes[0].ListDiversions()) == 0 {
 			return errors.New("no probe has reported the diversion")
 		}
 		return nil
@@ -113,11 +113,12 @@ func TestResumedCheckFailsOnceItsLimitIsReached(t *testing.T) {
 	})
 	owner := node.registerAccount(generateKey())
 	finalized, validated := node.prepareOrder(owner, "a.test"), node.createOrder(owner, newOrderRequest("b.test"))
-	testutil.Must(shardapi.FinalizeOrder.Call(node.getShard(0), &shardapi.FinalizeRequest{
+	testutil.Must(shardapi.FinalizeOrder.Call(node.view.GetShard(0), &shardapi.FinalizeRequest{
 		Stage: shardapi.FinalizationStarted, Issuance: shardapi.Issuance{Order: getOrderID(finalized), PublicKeyInfo: encodeKey(generateKey())},
-	}, responseTimeout))
-	testutil.Must(node.recordValidation(netip.Addr{}, shardapi.AuthorizationID{Order: getOrderID(validated)},
-		shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01}, nil, responseTimeout))
+	}, call.ResponseTimeout))
+	testutil.Must(shardapi.RecordValidation.Call(node.view.GetShard(0), &shardapi.ValidationRequest{
+		ID: shardapi.AuthorizationID{Order: getOrderID(validated)}, Validation: shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01},
+	}, call.ResponseTimeout))
 	node.obtain(owner, "a.test")
 	node.failChallenge(owner, node.createOrder(owner, newOrderRequest("b.test")))
 
@@ -134,7 +135,7 @@ func TestCertificateIsCountedAfterItsRepliesWereLost(t *testing.T) {
 	node := startLoneNode(t, 1, func(limits *quota.Limits) { limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 24} })
 	owner := node.registerAccount(generateKey())
 	for _, isStored := range []bool{false, true} {
-		remainingCount := commitAttemptCount
+		remainingCount := call.CommitAttemptCount
 		var loseReply callHook
 		loseReply = func(forward func() ([]byte, error)) ([]byte, error) {
 			if remainingCount--; remainingCount > 0 {

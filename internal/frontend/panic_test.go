@@ -59,7 +59,7 @@ func (a *testAccount) post(t testing.TB, path, payload string) *httpsserver.Resp
 
 func TestPanicInAJobFailsOnlyItsRequest(t *testing.T) {
 	subscriber := newTestAccount(t)
-	subscriber.frontend.config.Validator = panickingValidator{}
+	subscriber.frontend.setValidator(panickingValidator{})
 	challenge := pathChallenge + "/" + shardapi.NewOrderID(0, time.Now()).String() + "/0/"
 	for range 2 * subscriber.frontend.config.MaxJobCount { // A panic that leaked its slot would cause status 503.
 		response := subscriber.post(t, challenge+"http-01", "{}")

@@ -1,10 +1,8 @@
 package frontend
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"net/netip"
 	"regexp"
@@ -15,6 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -28,7 +27,7 @@ func withPauseAfterDays(dayCount int) func(*Settings) {
 // listFailingNames also renews the node's lease on owner.
 func (n *testNode) listFailingNames(owner *acmeclient.Account) []FailingName {
 	n.t.Helper()
-	list, _, err := n.fetchFailingNames(&NameSelection{Account: owner.URL})
+	list, _, err := n.operator.fetchFailingNames(&NameSelection{Account: owner.URL})
 	testutil.RequireNoError(n.t, err)
 	return list.Names
 }
@@ -38,7 +37,7 @@ func (n *testNode) startStreak(owner *acmeclient.Account, name string) {
 	n.t.Helper()
 	n.failChallenge(owner, n.createOrder(owner, newOrderRequest(name)))
 	testutil.WaitUntil(n.t, time.Minute, func() error {
-		_, _, err := n.fetchFailingNames(&NameSelection{Account: owner.URL, Names: []string{name}})
+		_, _, err := n.operator.fetchFailingNames(&NameSelection{Account: owner.URL, Names: []string{name}})
 		return err
 	})
 	n.listFailingNames(owner)
@@ -106,7 +105,7 @@ func TestSuccessOnAnyShardEndsAStreakAndOtherNamesCostNoCall(t *testing.T) {
 func TestLocalFailureStartsNoStreak(t *testing.T) {
 	node, _ := startNodes(t, 1, withPauseAfterDays(1))
 	owner, counter := node.registerAccount(generateKey()), node.countCalls()
-	node.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem { return newUnavailable("the resolver is down") }}
+	node.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem { return call.NewUnavailable("the resolver is down") }})
 	url := node.findChallenge(owner, node.createOrder(owner, newOrderRequest("a.test")).Authorizations[0], acme.ChallengeHTTP01).URL
 	var challenge acme.Challenge
 	if err := node.post(owner, url, struct{}{}, &challenge); err == nil && challenge.Status != acme.StatusProcessing {
@@ -125,7 +124,7 @@ func TestPauseNeedsEnoughDaysAndEndsAfterAWeek(t *testing.T) {
 		isPaused                 bool
 	}{{21, 20, 0, false}, {21, 21, 0, true}, {21, 22, 6 * day, true}, {21, 22, 7 * day, false}, {21, 21, -2 * day, false}, {0, 21, 0, false}} {
 		node.changeSettings(withPauseAfterDays(test.pauseAfterDays))
-		if end := node.findPauseEnd(&shardapi.FailureStreak{DayCount: test.dayCount, LastTime: time.Now().Add(-test.age).Unix()}); end.IsZero() == test.isPaused {
+		if end := node.accountHandler.pauses.FindEnd(&shardapi.FailureStreak{DayCount: test.dayCount, LastTime: time.Now().Add(-test.age).Unix()}); end.IsZero() == test.isPaused {
 			t.Errorf("%+v: the pause ends at %v", test, end)
 		}
 	}
@@ -140,19 +139,4 @@ func FuzzParseResumeLink(f *testing.F) {
 			}
 		}
 	})
-}
-
-// BenchmarkSelectStreaks measures what a healthy name pays at newOrder, and again at its validation.
-func BenchmarkSelectStreaks(b *testing.B) {
-	for _, count := range []uint32{0, shardapi.MaxStreakCount} {
-		owner, identifiers := &account{Account: new(shardapi.Account)}, newOrderRequest("www.healthy.test").Identifiers
-		for index := range count {
-			owner.FailureHashes = binary.BigEndian.AppendUint32(owner.FailureHashes, index*(math.MaxUint32/count))
-		}
-		b.Run(fmt.Sprint(count), func(b *testing.B) {
-			for b.Loop() {
-				selectStreaks(owner, identifiers...)
-			}
-		})
-	}
 }

@@ -10,6 +10,8 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/orders"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -69,19 +71,19 @@ func TestClaimOfAReplacementThatWasNeverStoredExpires(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	name := node.findName("a", 0)
 	request := newReplacement(node.obtain(owner, name), name)
-	record := testutil.Must(node.fetchByCertificateID(&exchange{startTime: time.Now()}, request.Replaces))
-	testutil.RequireNoError(t, node.loadIssuance(record, responseTimeout))
+	record := testutil.Must(node.certificateHandler.records.FetchByCertificateID(&call.Context{StartTime: time.Now()}, request.Replaces))
+	testutil.RequireNoError(t, node.certificateHandler.records.LoadIssuance(record, call.ResponseTimeout))
 	claim := shardapi.ReplacementClaim{Replaced: record.Issuance.Order}
 	storeClaim := func(createdAt time.Time) {
 		claim.Previous, claim.Replacement = claim.Replacement, shardapi.NewOrderID(1, createdAt)
-		testutil.Must(shardapi.ClaimReplacement.Call(node.getShard(0), &claim, responseTimeout))
+		testutil.Must(shardapi.ClaimReplacement.Call(node.view.GetShard(0), &claim, call.ResponseTimeout))
 	}
 	storeClaim(time.Now().Add(time.Hour))
 	checkProblem(t, node.postOrder(owner, request), acme.ServerInternal)
-	storeClaim(time.Now().Add(-replacementClaimLifetime))
+	storeClaim(time.Now().Add(-orders.ReplacementClaimLifetime))
 	node.createOrder(owner, request)
 	late := shardapi.Order{ID: claim.Replacement, Identifiers: request.Identifiers, Replaces: request.Replaces}
-	if testutil.Must(shardapi.CreateOrder.Call(node.getShard(1), &shardapi.CreateOrderRequest{Order: late}, responseTimeout)).State != nil {
+	if testutil.Must(shardapi.CreateOrder.Call(node.view.GetShard(1), &shardapi.CreateOrderRequest{Order: late}, call.ResponseTimeout)).State != nil {
 		t.Error("an order was stored after it had lost its claim")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -55,10 +56,10 @@ func TestConcurrentRequestsDoNotPassALimit(t *testing.T) {
 		quota.FailedValidations: {
 			func(l *quota.Limits) *quota.Limit { return &l.FailedValidations },
 			func(node *testNode, owner *acmeclient.Account, _ int) func() error {
-				node.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+				node.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem {
 					time.Sleep(100 * time.Millisecond)
 					return acme.NewProblem(acme.Unauthorized, "wrong key authorization")
-				}}
+				}})
 				url := node.findChallenge(owner, node.createOrder(owner, newOrderRequest("a.test")).Authorizations[0], acme.ChallengeHTTP01).URL
 				return func() error {
 					var challenge acme.Challenge
@@ -94,8 +95,8 @@ func TestChallengeIsProcessingWhileOthersReserveItsAllowance(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	order := node.createOrder(owner, newOrderRequest("a.test"))
 	url := node.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL
-	other := node.limiter.NewValidation(shardapi.AuthorizationID{}, owner.URL, order.Identifiers[0])
-	testutil.Must(other.ApplyRemote(shardapi.ExemptionNone, responseTimeout))
+	other := node.view.Limiter.NewValidation(shardapi.AuthorizationID{}, owner.URL, order.Identifiers[0])
+	testutil.Must(other.ApplyRemote(shardapi.ExemptionNone, call.ResponseTimeout))
 	var challenge acme.Challenge
 	if err := node.post(owner, url, struct{}{}, &challenge); err != nil || challenge.Status != acme.StatusProcessing {
 		t.Fatalf("the challenge is %q with the error %v, expected processing", challenge.Status, err)
@@ -146,7 +147,7 @@ func (n *testNode) startCutOffNode(number uint16) *testNode {
 	frontend := newNumberedFrontend(n.t, n.shards[0], number)
 	started := &testNode{Frontend: frontend, t: n.t, client: &acmeclient.Client{Transport: directTransport{frontend}}, shards: n.shards}
 	started.changeSettings(func(settings *Settings) {
-		*settings = n.settings.Load().Settings
+		*settings = n.view.Load().Settings
 		settings.Frontends = []rpc.Caller{unavailableCaller{}, unavailableCaller{}}
 		settings.Frontends[number] = rpc.LocalCaller{Mux: frontend.config.Mux, Role: rpc.RoleFrontend}
 	})
@@ -189,11 +190,11 @@ func TestFailuresOfANameCountOnEveryShard(t *testing.T) {
 	})
 	owner := node.registerAccount(generateKey())
 	var attemptCount atomic.Int32
-	node.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+	node.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem {
 		attemptCount.Add(1)
 		time.Sleep(100 * time.Millisecond)
 		return acme.NewProblem(acme.Unauthorized, "wrong key authorization")
-	}}
+	}})
 	var requests []acme.OrderRequest
 	var challenges []string
 	for index := range 12 {
@@ -258,8 +259,8 @@ func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
 	}
 	owner := node.registerAccount(generateKey())
 	order := node.prepareOrder(owner, names...)
-	interrupted := node.limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, owner.URL, shardapi.ExemptionNone, false)
-	if refusal := testutil.Must(interrupted.ApplyRemote(shardapi.ExemptionNone, responseTimeout)); refusal != nil {
+	interrupted := node.view.Limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, owner.URL, shardapi.ExemptionNone, false)
+	if refusal := testutil.Must(interrupted.ApplyRemote(shardapi.ExemptionNone, call.ResponseTimeout)); refusal != nil {
 		t.Fatalf("the first attempt was rejected by %s", refusal.Kind)
 	}
 	node.complete(owner, order)

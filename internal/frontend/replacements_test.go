@@ -8,6 +8,8 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -23,7 +25,7 @@ func (n *testNode) countCalls() *callCounter {
 		}
 	})
 	testutil.WaitUntil(n.t, time.Minute, func() error { // Until its first probe, any shard may have a precedent.
-		if slices.ContainsFunc(n.settings.Load().routes, (*routing.Route).MayHaveOrdersPlacedByAccount) {
+		if slices.ContainsFunc(n.view.Load().Routes, (*routing.Route).MayHaveOrdersPlacedByAccount) {
 			return rpc.ErrUnavailable
 		}
 		return nil
@@ -83,7 +85,7 @@ func TestRecordOfAnotherEntryIsNotReplaced(t *testing.T) {
 func TestStaleStatusPermitsAReplacementButNoRenewalInformationOrRateLimit(t *testing.T) {
 	node, _ := startNodes(t, 1, withOrderLimits(3))
 	owner := node.registerAccount(generateKey())
-	first, second, current := node.obtain(owner, "a.test"), node.obtain(owner, "a.test"), node.settings.Load().CAs[0].Readers
+	first, second, current := node.obtain(owner, "a.test"), node.obtain(owner, "a.test"), node.view.Load().CAs[0].Readers
 	node.changeSettings(withStatus(func(status *readerapi.SerialStatus) { status.IsStale = true }))
 	node.changeSettings(func(settings *Settings) { settings.CAs[0].ReaderMembers = []rpc.Caller{unavailableCaller{}} })
 	checkProblem(t, node.getRenewalInfo(first), acme.ServerInternal)
@@ -115,8 +117,9 @@ func TestSearchForAPrecedentEndsWithTheRequest(t *testing.T) {
 	node, _ := startNodes(t, 1)
 	recorder := timeoutRecorder{node.shards[0], shardapi.GetControl.ID(), make(chan time.Duration, 1)}
 	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{recorder} })
-	const remaining = optionalShardTimeout / 10
-	node.findPrecedentOn(&exchange{startTime: time.Now().Add(remaining - responseTimeout)}, []uint16{0}, new(shardapi.Order))
+	const remaining = cluster.OptionalShardTimeout / 10
+	ctx := &call.Context{StartTime: time.Now().Add(remaining - call.ResponseTimeout)}
+	_, _ = node.view.FetchOptionalControl(ctx, []uint16{0}, new(shardapi.ControlRequest), func(*shardapi.ControlReply) bool { return false })
 	if timeout := <-recorder.timeouts; timeout > remaining {
 		t.Errorf("the timeout is %v, expected at most %v", timeout, remaining)
 	}

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
 	"html"
@@ -46,29 +45,23 @@ func parseResumeLink(resource string) (_ *shardapi.StreakSelection, token []byte
 }
 
 // serveResumePage changes nothing without a POST, because mail filters and chat programs fetch links.
-func (f *Frontend) serveResumePage(e *exchange) error {
-	selection, token, ok := parseResumeLink(e.resource)
-	if !ok || f.getShard(selection.Account.Shard()) == nil {
+func (h *accountHandler) serveResumePage(c *requestContext) error {
+	selection, token, ok := parseResumeLink(c.resource)
+	if !ok || h.view.GetShard(selection.Account.Shard()) == nil {
 		return acme.NewProblem(acme.Malformed, "this link is incomplete; copy all of it from the log of your ACME client").WithStatus(http.StatusNotFound)
 	}
-	shard := f.getShard(selection.Account.Shard())
-	list, err := shardapi.ListStreaks.Call(shard, selection, e.getTimeout())
+	streak, err := h.pauses.FetchLinkedStreak(&c.ctx, selection, token)
 	if err != nil {
 		return err
 	}
-	if len(list.Streaks) == 0 || subtle.ConstantTimeCompare(list.Streaks[0].Token[:], token) != 1 {
-		return acme.NewProblem(acme.Malformed, "this link is used or outdated; run your ACME client again, which reports a new one if a name is still paused").
-			WithStatus(http.StatusNotFound)
-	}
-	content := fmt.Sprintf(resumePageForm, selection.Account, html.EscapeString(list.Streaks[0].Name), list.Streaks[0].DayCount)
-	if e.Method == http.MethodPost {
-		if _, err := shardapi.DeleteStreaks.Call(shard, &shardapi.StreakSelection{Account: selection.Account}, e.getTimeout()); err != nil {
+	content := fmt.Sprintf(resumePageForm, selection.Account, html.EscapeString(streak.Name), streak.DayCount)
+	if c.Method == http.MethodPost {
+		if err := h.pauses.ResumeAll(&c.ctx, selection.Account, streak.Name); err != nil {
 			return err
 		}
-		f.recordResumption(e, selection.Account, list.Streaks[0].Name)
 		content = resumePageResult
 	}
-	e.response.Status, e.response.ContentType, e.response.CacheControl = http.StatusOK, "text/html; charset=utf-8", "no-store"
-	e.response.Body = []byte(resumePageHead + content)
+	c.response.Status, c.response.ContentType, c.response.CacheControl = http.StatusOK, "text/html; charset=utf-8", "no-store"
+	c.response.Body = []byte(resumePageHead + content)
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -55,14 +56,14 @@ func (retryingValidator) Validate(ctx context.Context, request validation.Reques
 	case acme.ChallengeDNS01:
 		problem, duration = nil, time.Second
 	case acme.ChallengeTLSALPN01:
-		return nil, newUnavailable("no resolver")
+		return nil, call.NewUnavailable("no resolver")
 	}
 	request.LastFailure.Store(problem)
 	select {
 	case <-time.After(duration):
 		return nil, problem
 	case <-ctx.Done():
-		return nil, newUnavailable("interrupted")
+		return nil, call.NewUnavailable("interrupted")
 	}
 }
 
@@ -71,7 +72,7 @@ func runWithRetries(t *testing.T, test func(*testing.T, *testAccount, *validatio
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // The jobs and timers end.
 		subscriber, mux := newTestAccount(t), rpc.NewMux()
-		settings := subscriber.frontend.settings.Load().Settings
+		settings := subscriber.frontend.view.Load().Settings
 		shard := &validationShard{
 			stateless:   settings.Shards[0],
 			stateful:    rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend},
@@ -93,7 +94,7 @@ func runWithRetries(t *testing.T, test func(*testing.T, *testAccount, *validatio
 		})
 		settings.Shards = []rpc.Caller{shard}
 		testutil.RequireNoError(t, subscriber.frontend.Reload(settings))
-		subscriber.frontend.config.Validator = retryingValidator{}
+		subscriber.frontend.setValidator(retryingValidator{})
 		test(t, subscriber, shard)
 	})
 }
@@ -128,7 +129,7 @@ func TestLocalFailureLeavesAChallengeProcessing(t *testing.T) {
 	runWithRetries(t, func(t *testing.T, subscriber *testAccount, _ *validationShard) {
 		path := newChallengePath(acme.ChallengeTLSALPN01)
 		subscriber.checkResponse(t, path, "{}", `"processing"`)
-		subscriber.frontend.config.Validator = acceptingValidator{}
+		subscriber.frontend.setValidator(acceptingValidator{})
 		subscriber.checkResponse(t, path, "", `"valid"`)
 	})
 }
@@ -186,12 +187,12 @@ func TestLateFailureOfAValidChallengeIsNotCounted(t *testing.T) {
 	owner := first.registerAccount(generateKey())
 	order := first.createOrder(owner, newOrderRequest("a.test"))
 	url := first.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL
-	first.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+	first.setValidator(scriptedValidator{validate: func(validation.Request) *acme.Problem {
 		if err := second.post(owner, url, struct{}{}, nil); err != nil {
 			t.Error(err)
 		}
 		return acme.NewProblem(acme.Unauthorized, "status 404")
-	}}
+	}})
 	testutil.RequireNoError(t, first.post(owner, url, struct{}{}, nil))
 	first.waitForOrder(order, acme.StatusReady)
 	first.createOrder(owner, newOrderRequest("a.test", "b.test"))

@@ -34,7 +34,7 @@ func TestRevocationIsConfirmedOnlyOnceAReaderHasIt(t *testing.T) {
 	owner, key := node.registerAccount(generateKey()), generateKey()
 	order := node.prepareOrder(owner, "a.test")
 	testutil.RequireNoError(t, node.finalize(owner, order, key))
-	serial, readers := node.waitForOrder(order, acme.StatusValid).Serial, node.settings.Load().CAs[0].Readers
+	serial, readers := node.waitForOrder(order, acme.StatusValid).Serial, node.view.Load().CAs[0].Readers
 	entry := testutil.Must(readerapi.GetEntry.Call(readers, &readerapi.EntryRequest{Serial: serial}, time.Minute)).Entry
 	der := testutil.Must(mtc.AppendCertificate(nil, entry, testutil.Must(x509.MarshalPKIXPublicKey(key.Public())), serial, &mtc.Proof{Subtree: mtc.Subtree{End: 1}}))
 	request := acme.RevocationRequest{Certificate: base64.RawURLEncoding.EncodeToString(der)}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/publichttp"
@@ -27,7 +28,7 @@ const (
 )
 
 type endpoint struct {
-	handle      func(*Frontend, *exchange) error
+	handle      func(*requestContext) error
 	signer      signer
 	hasResource bool
 	class       class
@@ -38,62 +39,68 @@ type endpoint struct {
 	isPage bool
 }
 
-var endpoints = map[string]endpoint{
-	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic, allowsStaleKeys: true},
-	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic, allowsStaleKeys: true},
-	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup, allowsStaleKeys: true},
-	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey},
-	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
-	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount | signerReplacedKey},
-	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true},
-	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder},
-	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
-	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
-	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
-	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
-	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
-	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, allowsStaleKeys: true},
-	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
-	pathResume:        {handle: (*Frontend).serveResumePage, hasResource: true, class: classLookup, isPage: true},
+// listEndpoints returns the endpoints by the first segment of their path.
+func (f *Frontend) listEndpoints() map[string]endpoint {
+	return map[string]endpoint{
+		pathDirectory:     {handle: f.serveDirectory, class: classStatic, allowsStaleKeys: true},
+		pathNewNonce:      {handle: f.serveNonce, class: classStatic, allowsStaleKeys: true},
+		pathRenewalInfo:   {handle: f.certificateHandler.serveRenewalInfo, hasResource: true, class: classLookup, allowsStaleKeys: true},
+		pathNewAccount:    {handle: f.accountHandler.createAccount, signer: signerKey},
+		pathAccount:       {handle: f.accountHandler.serveAccount, signer: signerAccount, hasResource: true},
+		pathKeyChange:     {handle: f.accountHandler.changeKey, signer: signerAccount | signerReplacedKey},
+		pathOrderList:     {handle: f.orderHandler.listOrders, signer: signerAccount, hasResource: true},
+		pathNewOrder:      {handle: f.orderHandler.createOrder, signer: signerAccount, class: classNewOrder},
+		pathOrder:         {handle: f.orderHandler.serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
+		pathAuthorization: {handle: f.orderHandler.serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
+		pathChallenge:     {handle: f.orderHandler.serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
+		pathFinalize:      {handle: f.orderHandler.finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
+		pathCertificate:   {handle: f.certificateHandler.serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
+		pathLandmark:      {handle: f.certificateHandler.serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, allowsStaleKeys: true},
+		pathRevoke:        {handle: f.certificateHandler.revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
+		pathResume:        {handle: f.accountHandler.serveResumePage, hasResource: true, class: classLookup, isPage: true},
+	}
 }
 
 // Serve is an httpsserver.Handler.
 func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Response) {
-	e := &exchange{Request: request, response: response, startTime: time.Now().Add(-request.WaitTime), gate: f.gate}
-	e.Path = publichttp.TrimBasePath(e.Path, f.config.BaseURL)
-	path, _, _ := strings.Cut(e.Path, "?") // No resource has parameters.
+	request.Path = publichttp.TrimBasePath(request.Path, f.config.BaseURL)
+	c := &requestContext{Request: request, response: response, ctx: call.Context{
+		StartTime: time.Now().Add(-request.WaitTime), Address: request.Address, Action: request.Path, Admission: f.controller,
+	}}
+	path, _, _ := strings.Cut(c.Path, "?") // No resource has parameters.
 	name, resource, hasResource := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	name, e.resource = path[:min(len(name)+1, len(path))], resource
-	target, found := endpoints[name]
+	name = path[:min(len(name)+1, len(path))]
+	c.resource = resource
+	target, found := f.endpoints[name]
 
 	var err error
 	switch {
-	case e.ErrorStatus != 0:
-		name, err = "", describeUnreadableRequest(e.ErrorStatus)
+	case c.ErrorStatus != 0:
+		name, err = "", describeUnreadableRequest(c.ErrorStatus)
 	case !found || target.hasResource != hasResource:
-		name, err = "", newNotFound("resource")
+		name, err = "", call.NewNotFound("resource")
 	default:
-		err = workerpool.CatchPanic(func() error { return f.dispatch(e, target) })
+		err = workerpool.CatchPanic(func() error { return f.dispatch(c, target) })
 	}
 	if err != nil {
-		f.writeError(e, err)
-		f.recordRejection(e, toProblem(err))
+		f.writeError(c, err)
+		f.recordRejection(c, toProblem(err))
 	}
 	if name != pathDirectory {
-		e.response.Links = append(e.response.Links, f.directoryLink)
+		c.response.Links = append(c.response.Links, f.directoryLink)
 	}
-	if e.Method == http.MethodPost || name == pathNewNonce || e.response.Status >= http.StatusBadRequest {
-		e.response.Nonce = f.nonces.Issue().String()
-		e.response.CacheControl = "no-store"
+	if c.Method == http.MethodPost || name == pathNewNonce || c.response.Status >= http.StatusBadRequest {
+		c.response.Nonce = f.authenticator.nonces.Issue().String()
+		c.response.CacheControl = "no-store"
 	}
-	f.metrics.observeRequest(name, e)
+	f.metrics.observeRequest(name, c)
 }
 
 func describeUnreadableRequest(status int) *acme.Problem {
 	problem := acme.NewProblem(acme.Malformed, "request is not valid HTTP")
 	switch status {
 	case http.StatusServiceUnavailable:
-		return newUnavailable("the service is overloaded")
+		return call.NewUnavailable("the service is overloaded")
 	case http.StatusRequestEntityTooLarge:
 		problem = acme.NewProblem(acme.Malformed, "request body exceeds %d bytes", httpsserver.MaxBodySize)
 	case http.StatusRequestHeaderFieldsTooLarge:
@@ -104,71 +111,71 @@ func describeUnreadableRequest(status int) *acme.Problem {
 	return problem.WithStatus(status)
 }
 
-func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
+func (f *Frontend) dispatch(c *requestContext, target endpoint) (err error) {
 	var message *jws.Message
 	switch {
-	case e.Method == http.MethodPost && target.class == classNewOrder && f.isBacklogFull():
-		f.rejectForFullBacklog(e)
+	case c.Method == http.MethodPost && target.class == classNewOrder && f.view.IsBacklogFull():
+		f.rejectForFullBacklog(c)
 		return nil
-	case e.Method == http.MethodPost && target.isPage:
-	case e.Method == http.MethodPost:
-		if message, err = parseRequest(e); err != nil {
+	case c.Method == http.MethodPost && target.isPage:
+	case c.Method == http.MethodPost:
+		if message, err = parseRequest(c); err != nil {
 			return err
 		}
-	case e.Method == http.MethodOptions:
-		e.response.Status, e.response.Allow, e.response.IsPreflight = http.StatusNoContent, target.listMethods(), true
+	case c.Method == http.MethodOptions:
+		c.response.Status, c.response.Allow, c.response.IsPreflight = http.StatusNoContent, target.listMethods(), true
 		return nil
-	case target.signer != signerNone || e.Method != http.MethodGet && e.Method != http.MethodHead:
-		e.response.Allow = target.listMethods()
-		return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.Method).WithStatus(http.StatusMethodNotAllowed)
+	case target.signer != signerNone || c.Method != http.MethodGet && c.Method != http.MethodHead:
+		c.response.Allow = target.listMethods()
+		return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", c.Method).WithStatus(http.StatusMethodNotAllowed)
 	case target.class == classStatic:
-		return target.handle(f, e)
+		return target.handle(c)
 	}
 
 	// The directory and nonces do not depend on the time.
 	if (target.signer != signerNone || target.hasResource) && f.config.Clock.CheckClock() != nil {
-		return newUnavailable("this server's clock is not confirmed")
+		return call.NewUnavailable("this server's clock is not confirmed")
 	}
 
-	f.describeWork(e, target.class, message)
-	if !f.gate.Wait(&e.work) {
-		f.rejectOverloaded(e, target.class)
+	f.describeWork(c, target.class, message)
+	if !f.controller.Wait(&c.ctx.Work) {
+		f.rejectOverloaded(c, target.class)
 		return nil
 	}
-	e.IsAdmitted = true
-	slot, ok := f.requestSlots.Acquire(e.work.Client, e.work.Size)
+	c.IsAdmitted = true
+	slot, ok := f.requestSlots.Acquire(c.ctx.Work.Client, c.ctx.Work.Size)
 	if !ok {
-		return newUnavailable("too many requests are in progress")
+		return call.NewUnavailable("too many requests are in progress")
 	}
 	defer slot.Release()
-	if e.work.IsOrder {
-		f.gate.BeginOrder(e.work.Client)
-		defer f.gate.EndOrder(e.work.Client)
+	if c.ctx.Work.IsOrder {
+		f.controller.BeginOrder(c.ctx.Work.Client)
+		defer f.controller.EndOrder(c.ctx.Work.Client)
 	}
 
 	if message != nil {
 		if !target.allowsStaleKeys { // The wait precedes the account's lease, which is shorter.
-			f.blockedKeys.waitForConfirmation(e)
+			f.blockedKeys.WaitForConfirmation(&c.ctx)
 		}
-		if err := f.authenticate(e, message, target); err != nil {
+		if err := f.authenticator.authenticate(c, message, target); err != nil {
 			return err
 		}
 	}
-	if err := target.handle(f, e); err != nil {
+	if err := target.handle(c); err != nil {
 		return err
 	}
-	f.gate.ConfirmStep(&e.work) // An order from f.recent does not pass requireOwner.
+	f.controller.ConfirmStep(&c.ctx.Work) // A cached order does not pass RequireOwner.
 	return nil
 }
 
 // rejectOverloaded allocates nothing, because an overloaded frontend refuses most requests.
-func (f *Frontend) rejectOverloaded(e *exchange, requestClass class) {
+func (f *Frontend) rejectOverloaded(c *requestContext, requestClass class) {
 	if requestClass == classLandmark {
-		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
+		c.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
 		return
 	}
-	e.response.Status, e.response.ContentType = http.StatusServiceUnavailable, acme.MediaTypeProblem
-	e.response.RetryAfterSeconds, e.response.Body = e.work.SelectRetryAfter(time.Since(e.startTime), rand.Uint32()), f.overloadedBody
+	c.response.Status, c.response.ContentType = http.StatusServiceUnavailable, acme.MediaTypeProblem
+	c.response.RetryAfterSeconds, c.response.Body = c.ctx.Work.SelectRetryAfter(time.Since(c.ctx.StartTime), rand.Uint32()), f.overloadedBody
 }
 
 func (target endpoint) listMethods() string {
@@ -178,19 +185,19 @@ func (target endpoint) listMethods() string {
 	return "GET, HEAD, POST"
 }
 
-func (f *Frontend) writeError(e *exchange, err error) {
+func (f *Frontend) writeError(c *requestContext, err error) {
 	problem := toProblem(err)
 	if problem.Status == http.StatusInternalServerError {
-		f.config.Logger.Error("request failed", "path", e.Path, "error", err)
+		f.config.Logger.Error("request failed", "path", c.Path, "error", err)
 	} else {
-		f.config.Logger.Debug("request refused", "path", e.Path, "error", err)
+		f.config.Logger.Debug("request refused", "path", c.Path, "error", err)
 	}
-	e.response.Status, e.response.ContentType = problem.Status, acme.MediaTypeProblem
-	e.response.RetryAfterSeconds = problem.RetryAfterSeconds
+	c.response.Status, c.response.ContentType = problem.Status, acme.MediaTypeProblem
+	c.response.RetryAfterSeconds = problem.RetryAfterSeconds
 	if problem.Status == http.StatusServiceUnavailable {
-		e.response.RetryAfterSeconds = max(problem.RetryAfterSeconds, 1)
+		c.response.RetryAfterSeconds = max(problem.RetryAfterSeconds, 1)
 	}
-	e.response.Body = marshalProblem(problem)
+	c.response.Body = marshalProblem(problem)
 }
 
 func marshalProblem(problem *acme.Problem) []byte {
@@ -199,18 +206,18 @@ func marshalProblem(problem *acme.Problem) []byte {
 	return encoded
 }
 
-func (f *Frontend) serveDirectory(e *exchange) error {
-	e.response.Status, e.response.ContentType = http.StatusOK, acme.MediaTypeJSON
-	e.response.CacheControl = "public, max-age=0, no-cache"
-	e.response.Body = f.settings.Load().directory
+func (f *Frontend) serveDirectory(c *requestContext) error {
+	c.response.Status, c.response.ContentType = http.StatusOK, acme.MediaTypeJSON
+	c.response.CacheControl = "public, max-age=0, no-cache"
+	c.response.Body = *f.directory.Load()
 	return nil
 }
 
 // serveNonce implements RFC 8555, Section 7.2. Frontend.Serve adds the nonce.
-func (f *Frontend) serveNonce(e *exchange) error {
-	e.response.Status = http.StatusOK
-	if e.Method == http.MethodGet {
-		e.response.Status = http.StatusNoContent
+func (f *Frontend) serveNonce(c *requestContext) error {
+	c.response.Status = http.StatusOK
+	if c.Method == http.MethodGet {
+		c.response.Status = http.StatusNoContent
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ import (
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
+	"heliotrope.example/mtca/internal/frontend/orders"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
@@ -93,19 +94,34 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 }
 
-func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
-	return newNumberedFrontend(t, shard, 0)
+// replaceableValidator lets a test change the validator of a running frontend, while no check is in progress.
+type replaceableValidator struct{ orders.Validator }
+
+func (f *Frontend) getValidator() orders.Validator {
+	return f.config.Validator.(*replaceableValidator).Validator
 }
 
-func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16) *Frontend {
+func (f *Frontend) setValidator(validator orders.Validator) {
+	f.config.Validator.(*replaceableValidator).Validator = validator
+}
+
+func newTestFrontend(t testing.TB, shard rpc.Caller, changes ...func(*Config)) *Frontend {
+	return newNumberedFrontend(t, shard, 0, changes...)
+}
+
+func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16, changes ...func(*Config)) *Frontend {
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
 	log, verifier := newFakeLog(), testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier()
-	frontend, err := New(Config{
+	config := Config{
 		Recorder: testutil.Must(audit.NewRecorder(audit.RecorderConfig{SpoolDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.DiscardHandler)})),
 		Number:   number, WaitForCPU: runtime.Gosched,
 		BaseURL:   testBaseURL,
-		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
-	}, Settings{
+		Validator: &replaceableValidator{acceptingValidator{}}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	frontend, err := New(config, Settings{
 		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, CAs: []CA{{ID: caID, Verifier: verifier, Sequencer: log, Readers: log}},
 		Frontends: slices.Repeat([]rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}, int(number)+1), Limits: quota.NewLoadTestLimits(),
 		Policy: testutil.Must(profile.New(profile.Config{CAID: caID, AllowedSuffixes: []string{"test"}})),

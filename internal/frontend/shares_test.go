@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -28,7 +30,7 @@ func addFurtherCAs(settings *Settings) {
 }
 
 func (n *testNode) setSecondShare(percent int) error {
-	_, err := n.setShares(n.t.Context(), &ShareChange{Shares: []Share{{CAID: firstCAID, Percent: totalShare - percent}, {CAID: secondCAID, Percent: percent}}})
+	_, err := n.operator.setShares(n.t.Context(), &ShareChange{Shares: []Share{{CAID: firstCAID, Percent: cluster.TotalShare - percent}, {CAID: secondCAID, Percent: percent}}})
 	return err
 }
 
@@ -37,7 +39,7 @@ func TestSharesDivideTheNames(t *testing.T) {
 	listMovedNames := func() (indexes []int) {
 		for index := range 10_000 {
 			name := acme.Identifier{Type: acme.IdentifierDNS, Value: fmt.Sprint("site", index, ".test")}
-			if testutil.Must(second.selectIssuer(second.settings.Load(), name)).ID == secondCAID {
+			if testutil.Must(second.view.SelectIssuer(second.view.Load(), name)).ID == secondCAID {
 				indexes = append(indexes, index)
 			}
 		}
@@ -48,7 +50,7 @@ func TestSharesDivideTheNames(t *testing.T) {
 		testutil.RequireNoError(t, first.setSecondShare(percent))
 		second.registerAccount(generateKey())
 		testutil.WaitUntil(t, time.Minute, func() error {
-			if share := second.ListShares().Shares[1].Percent; share != percent {
+			if share := second.operator.listShares().Shares[1].Percent; share != percent {
 				return fmt.Errorf("the share is %d, expected %d", share, percent)
 			}
 			return nil
@@ -63,7 +65,7 @@ func TestSharesDivideTheNames(t *testing.T) {
 
 func TestInvalidSharesChangeNothing(t *testing.T) {
 	node, _ := startNodes(t, 1, addFurtherCAs)
-	node.config.CheckCA = func(int) error { return errors.New("no leader") }
+	node.operator.checkCA = func(int) error { return errors.New("no leader") }
 	for expected, shares := range map[string][]Share{
 		"add up to 90":        {{CAID: firstCAID, Percent: 90}},
 		"is 110, expected":    {{CAID: firstCAID, Percent: 110}, {CAID: secondCAID, Percent: -10}},
@@ -73,36 +75,40 @@ func TestInvalidSharesChangeNothing(t *testing.T) {
 		"check): no leader":   {{CAID: secondCAID, Percent: 100}},
 		"add up to 0, expect": nil,
 	} {
-		if _, err := node.setShares(t.Context(), &ShareChange{Shares: shares}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := node.operator.setShares(t.Context(), &ShareChange{Shares: shares}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%v: the error is %v, expected %q", shares, err, expected)
 		}
 	}
-	settings := node.settings.Load().Settings
+	settings := node.view.Load().Settings
 	settings.CAs = slices.Concat([]CA{{ID: firstCAID, IsRetired: true}}, settings.CAs[1:])
 	if err := node.Reload(settings); err == nil || !strings.Contains(err.Error(), "cannot retire") {
 		t.Errorf("the retirement of the CA with all names gives the error %v", err)
 	}
-	if shares := node.ListShares().Shares; len(node.getRules().Rules) != 0 || shares[0] != (Share{firstCAID, totalShare, "active"}) {
+	if shares := node.operator.listShares().Shares; len(node.view.GetRules().Rules) != 0 || shares[0] != (Share{firstCAID, cluster.TotalShare, "active"}) {
 		t.Errorf("the shares are %v, expected no change", shares)
 	}
 }
 
 func TestFrontendSubstitutesNoCAForOneThatItIsMissing(t *testing.T) {
 	node := newTestFrontend(t, unavailableCaller{})
-	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: totalShare}}
-	testutil.RequireNoError(t, node.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
-	if ca, err := node.selectIssuer(node.settings.Load(), acme.Identifier{Value: "a.test"}); err == nil || node.CheckShares() == nil {
+	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: cluster.TotalShare}}
+	testutil.RequireNoError(t, node.view.AdoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
+	if ca, err := node.view.SelectIssuer(node.view.Load(), acme.Identifier{Value: "a.test"}); err == nil || node.CheckShares() == nil {
 		t.Errorf("the issuer is %+v, expected an error", ca)
 	}
 }
 
 func TestOnlyACAWithAShareConfirmsTheBlockedKeys(t *testing.T) {
 	blocked, readers := mtc.Hash{1}, rpc.NewMux()
-	readerapi.ListBlockedKeys.Handle(readers, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+	var hasCopied atomic.Bool
+	readerapi.ListBlockedKeys.Handle(readers, func(request *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+		if request.Wait { // The long poll follows a complete copy.
+			hasCopied.Store(true)
+		}
 		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{Hashes: []mtc.Hash{blocked}, Next: 1}, nil) })
 	})
 	first := newTestFrontend(t, unavailableCaller{})
-	settings := first.settings.Load().Settings
+	settings := first.view.Load().Settings
 	settings.CAs = []CA{
 		{ID: firstCAID, Sequencer: unavailableCaller{}, Readers: unavailableCaller{}},
 		{ID: secondCAID, Sequencer: unavailableCaller{}, Readers: rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend}},
@@ -112,15 +118,15 @@ func TestOnlyACAWithAShareConfirmsTheBlockedKeys(t *testing.T) {
 	node := testutil.Must(New(config, settings))
 	defer node.Close()
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if node.settings.Load().issuers[1].keyCursor.Load() == nil {
+		if !hasCopied.Load() {
 			return errors.New("the second CA's keys are not copied")
 		}
 		return nil
 	})
-	if !node.isKeyBlocked(blocked) || node.CheckBlockedKeys() == nil {
+	if !node.blockedKeys.IsBlocked(blocked) || node.CheckBlockedKeys() == nil {
 		t.Error("expected the key of the CA without a share, but no confirmation by it")
 	}
 	rules := []shardapi.Rule{{Kind: shardapi.RuleCAShare, Subject: firstCAID.String(), Count: 99}, {Kind: shardapi.RuleCAShare, Subject: secondCAID.String(), Count: 1}}
-	testutil.RequireNoError(t, node.adoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
+	testutil.RequireNoError(t, node.view.AdoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
 	testutil.WaitUntil(t, time.Minute, node.CheckBlockedKeys)
 }

@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/timeutil"
+)
+
+const (
+	ruleCheckInterval = 500 * time.Millisecond
+	// RuleTimeout covers a change of leader.
+	RuleTimeout = 10 * time.Second
+)
+
+// ruleSet is the frontend's copy of the operator's rules; see shardapi.GetRules.
+type ruleSet struct {
+	// version is that of list, once the settings include it.
+	version atomic.Uint64
+	// fetchMutex lets one of the requests that see a new version fetch it.
+	fetchMutex sync.Mutex
+
+	mutex sync.Mutex // guards the fields below, and serializes the changes of View.snapshot
+	list  shardapi.RuleList
+	// configured is the result of the last Reload or Suspend, without the rules.
+	configured Snapshot
+}
+
+// expandSubject returns the subject of a stored rule as the limit kind counts it.
+func (v *View) expandSubject(kind quota.Kind, subject string) string {
+	if kind.HasAccount() {
+		return v.accountURLPrefix + subject
+	}
+	return subject
+}
+
+// AdoptRules applies list unless the frontend has a later one.
+func (v *View) AdoptRules(list *shardapi.RuleList) error {
+	return v.update(func(_ *Snapshot, current *shardapi.RuleList) {
+		if list.Version > current.Version {
+			*current = *list
+		}
+	})
+}
+
+// GetRules returns the rules of the current snapshot.
+func (v *View) GetRules() shardapi.RuleList {
+	v.rules.mutex.Lock()
+	defer v.rules.mutex.Unlock()
+	return v.rules.list
+}
+
+// LoadRules returns once the settings include version, which shard has reported.
+func (v *View) LoadRules(shard rpc.Caller, version uint64, timeout time.Duration) error {
+	if version <= v.rules.version.Load() {
+		return nil
+	}
+	deadline := time.Now().Add(timeout)
+	v.rules.fetchMutex.Lock()
+	defer v.rules.fetchMutex.Unlock()
+	if version <= v.rules.version.Load() {
+		return nil
+	}
+	list, err := shardapi.GetRules.Call(shard, &rpc.Empty{}, min(time.Until(deadline), call.AttemptTimeout))
+	if err != nil {
+		return err
+	}
+	return v.AdoptRules(list)
+}
+
+// FollowRules loads rules that no request has revealed, and copies them to an account shard that missed or lost them. It
+// compares the versions in the routes' probes, so it makes no call while they agree.
+func (v *View) FollowRules() {
+	for timeutil.Sleep(v.ctx, ruleCheckInterval) == nil {
+		settings := v.Load()
+		for _, route := range settings.Routes[:settings.AccountShardCount] {
+			version, isKnown := route.GetRuleVersion()
+			if !isKnown {
+				continue
+			}
+			err := v.LoadRules(route, version, call.AttemptTimeout)
+			if version < v.rules.version.Load() {
+				err = v.CopyRules(route, call.AttemptTimeout)
+			}
+			if err != nil {
+				v.logger.Debug("synchronizing the rules with a shard failed", "error", err)
+			}
+		}
+	}
+}
+
+// CopyRules makes the frontend and shard have the later of their lists.
+func (v *View) CopyRules(shard rpc.Caller, timeout time.Duration) error {
+	stored, err := shardapi.StoreRules.Call(shard, &shardapi.StoreRulesRequest{List: v.GetRules(), MaxPreviousVersion: math.MaxUint64}, timeout)
+	if err != nil {
+		return err
+	}
+	return v.AdoptRules(stored)
+}
+
+// copyRulesToAll calls CopyRules for all account shards at once.
+func (v *View) copyRulesToAll() error {
+	settings := v.Load()
+	failures := make([]error, settings.AccountShardCount)
+	var calls sync.WaitGroup
+	for number := range failures {
+		calls.Go(func() {
+			if err := v.CopyRules(settings.Routes[number], RuleTimeout); err != nil {
+				failures[number] = fmt.Errorf("shard-%d: %w", number+1, err)
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Join(failures...)
+}
+
+// ChangeRules replaces the rules with the result of change, and returns once that is in effect on every frontend. change
+// must not modify its argument, and is called again if another command came first.
+func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]shardapi.Rule, error)) error {
+	// The first shard may have lost a list that another one has. If that one is down too, this change replaces its list.
+	_ = v.copyRulesToAll()
+	for isStored := false; !isStored; {
+		previous := v.GetRules()
+		rules, err := change(previous.Rules)
+		if err != nil {
+			return err
+		}
+		next := shardapi.RuleList{Version: max(previous.Version+1, uint64(v.Now().UnixNano())), Rules: rules}
+		stored, err := shardapi.StoreRules.Call(v.GetShard(0), &shardapi.StoreRulesRequest{List: next, MaxPreviousVersion: previous.Version}, RuleTimeout)
+		if err == nil {
+			err = v.AdoptRules(stored)
+		}
+		if err != nil {
+			return fmt.Errorf("shard-1, which orders the changes, may not have stored this one: %w", err)
+		}
+		isStored = stored.Version == next.Version && slices.Equal(stored.Rules, next.Rules) // Otherwise another command came first.
+	}
+	if err := v.copyRulesToAll(); err != nil {
+		return fmt.Errorf("the change is stored, and frontends that reach shard-1 apply it; it will be copied to the shards that did not respond: %w", err)
+	}
+	return timeutil.Sleep(ctx, shardapi.WithholdTime)
+}

@@ -1,0 +1,214 @@
+package orders
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/certificates"
+	"heliotrope.example/mtca/internal/frontend/cluster"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/frontend/routing"
+)
+
+// renewalPolicy finds the reasons that exempt an order from rate limits. There are two:
+//
+//   - A precedent is an earlier certificate for the same names, which makes the order a renewal. The order's own shard finds its
+//     precedents while it stores the order. renewalPolicy searches the shards that had those names earlier, and all before a rejection.
+//   - A due replacement names, in "replaces", a certificate that is revoked or whose renewal window has started.
+//
+// The shard stores the outcome as Order.Renewal and Order.Exemption, from which the finalization starts.
+type renewalPolicy struct {
+	view    *cluster.View
+	records *certificates.Records
+}
+
+// exemptsRenewals reports whether a precedent could lift refusal.
+func exemptsRenewals(refusal *quota.Rejection) bool {
+	return refusal.Kind == quota.OrdersPerAccount || refusal.Kind == quota.CertificatesPerDomain
+}
+
+func showsOwnPrecedent(control *shardapi.ControlReply) bool {
+	return control.Precedent == shardapi.PrecedentSameAccount
+}
+
+// fetchPrecedent asks all shards for a precedent of order. It returns an error only without one.
+func (r *renewalPolicy) fetchPrecedent(ctx *call.Context, order *shardapi.Order) (shardapi.Precedent, error) {
+	control, err := r.view.FetchControl(ctx, order.Account, order.Identifiers, showsOwnPrecedent)
+	if control.Precedent != shardapi.PrecedentNone {
+		err = nil
+	}
+	return control.Precedent, err
+}
+
+// findPrecedentOn returns the highest precedent of order that shards report in time.
+func (r *renewalPolicy) findPrecedentOn(ctx *call.Context, shards []uint16, order *shardapi.Order) shardapi.Precedent {
+	// After an error the order is charged, and all shards are asked before it is rejected.
+	control, _ := r.view.FetchOptionalControl(ctx, shards, &shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, showsOwnPrecedent)
+	return control.Precedent
+}
+
+// listFormerShards returns the other shards that may have orders for order's names: from before shards were added, from while some
+// were down, or from before the upgrade to format version 3.
+func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluster.Snapshot) (shards []uint16) {
+	addShards := func(placement shardapi.Placement, mayHaveOrders func(*routing.Route) bool) {
+		addShard := func(shard uint16) {
+			if route := settings.Routes[shard]; shard != order.ID.Shard() && !slices.Contains(shards, shard) && !route.IsDown() && mayHaveOrders(route) {
+				shards = append(shards, shard)
+			}
+		}
+		for count := min(max(settings.AccountShardCount, r.view.CountEstablishedShards()), settings.OrderShardCount); count <= settings.OrderShardCount; count++ {
+			selected := placement.SelectShard(count)
+			addShard(selected)
+			for number, route := range settings.Routes {
+				for _, working := range route.ListDiversions() {
+					if !slices.Contains(working, selected) && placement.SelectAmong(working) == uint16(number) {
+						addShard(uint16(number))
+					}
+				}
+			}
+		}
+	}
+	addShards(shardapi.PlaceByName(order.Identifiers[0]), func(*routing.Route) bool { return true })
+	if slices.ContainsFunc(settings.Routes, (*routing.Route).MayHaveOrdersPlacedByAccount) {
+		addShards(shardapi.PlaceByAccount(order.Account, order.Identifiers[0]), (*routing.Route).MayHaveOrdersPlacedByAccount)
+	}
+	return shards
+}
+
+// replacedCertificate describes the certificate in the "replaces" field of an order. It is zero without that field.
+//
+// Usually the new order goes to the shard that has the certificate's issuance record, which checks that record in the order's
+// own call. The frontend reads the record only for another shard, or to learn why the shard has not confirmed it.
+type replacedCertificate struct {
+	record *certificates.Record
+	// Either predecessor is left to the shard, or the frontend has checked the record and knows its order. Both are nil if
+	// the shard has lost the record.
+	predecessor *shardapi.Predecessor
+	order       *shardapi.OrderID
+	// exemption is ExemptionNone unless the certificate is due.
+	exemption shardapi.Exemption
+}
+
+// GetShard returns the shard of a certificate that is due.
+func (r *replacedCertificate) getShard() uint16 {
+	if r.order != nil {
+		return r.order.Shard()
+	}
+	return r.record.Status.Location.Shard
+}
+
+// checkRejection returns err, unless that is a rate limit which a revocation or window that the readers have missed would lift.
+func (r *replacedCertificate) checkRejection(err error) error {
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && r.record != nil && r.record.Status.IsStale {
+		return certificates.ErrStaleStatus
+	}
+	return err
+}
+
+// findReplacedCertificate looks up the "replaces" field of order (RFC 9773, Section 5). It needs no current status, so that
+// renewals continue during an outage of the sequencer.
+func (r *renewalPolicy) findReplacedCertificate(ctx *call.Context, order *shardapi.Order) (replacedCertificate, error) {
+	if order.Replaces == "" {
+		return replacedCertificate{}, nil
+	}
+	record, err := r.records.FetchByCertificateID(ctx, order.Replaces)
+	if err != nil {
+		return replacedCertificate{}, err
+	}
+	location := record.Status.Location
+	exemption := selectReplacementExemption(record, r.view.Now())
+	if !location.Found || location.Shard != order.ID.Shard() || exemption == shardapi.ExemptionRevocation {
+		return r.checkReplacedRecord(ctx, order, record)
+	}
+	predecessor := &shardapi.Predecessor{Position: shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, Entry: record.Status.Entry}
+	return replacedCertificate{record: record, predecessor: predecessor, exemption: exemption}, nil
+}
+
+// checkReplacedRecord reads the issuance record of the certificate of record, and checks that order may replace it.
+func (r *renewalPolicy) checkReplacedRecord(ctx *call.Context, order *shardapi.Order, record *certificates.Record) (replaced replacedCertificate, err error) {
+	replaced.record = record
+	if err := r.records.LoadIssuance(record, ctx.GetTimeout()); err != nil {
+		return replaced, err
+	}
+	issuance := record.Issuance
+	if issuance == nil {
+		if exists, err := r.records.LoadEntry(record, nil, ctx.GetTimeout()); !exists {
+			return replaced, cmp.Or[error](err, call.NewNotFound("certificate "+order.Replaces))
+		}
+		_, err := order.CheckReplaced(order.Account, record.Encoded)
+		return replaced, err
+	}
+	if _, err := order.CheckReplaced(issuance.Account, issuance.Entry); err != nil {
+		return replaced, err
+	}
+	now := r.view.Now()
+	replaced.order = &issuance.Order
+	replaced.exemption = selectReplacementExemption(record, now)
+	// A deleted replacement can be repeated, and a subscriber could revoke and replace without end.
+	if now.Sub(issuance.Order.CreatedAt()) >= shardapi.OrderRetention || replaced.exemption == shardapi.ExemptionRevocation && issuance.HasPassedLimit {
+		replaced.exemption = shardapi.ExemptionNone
+	}
+	return replaced, nil
+}
+
+// selectReplacementExemption returns the exemption that the status of record gives to its replacement at now.
+func selectReplacementExemption(record *certificates.Record, now time.Time) shardapi.Exemption {
+	unrevoked := *record.Status
+	unrevoked.Revoked = false
+	switch {
+	case record.Status.IsRevokedByOperator || !now.Before(certificates.SuggestRenewal(record.Serial, &unrevoked).SuggestedWindow.Start):
+		return shardapi.ExemptionRequested
+	case record.Status.Revoked:
+		return shardapi.ExemptionRevocation
+	}
+	return shardapi.ExemptionNone
+}
+
+// selectInitialExemption returns the exemption with which the finalization of order is first attempted.
+//
+// A due replacement with new names, or after a revocation that its subscriber may have made, is charged like any other order. It
+// uses its exemption only after a refusal, and its certificate records that. Only names that a domain was charged for thus become
+// a precedent, and each certificate that passes a limit takes over from exactly one other.
+func selectInitialExemption(order *shardapi.Order) shardapi.Exemption {
+	switch {
+	case order.Renewal && order.Exemption == shardapi.ExemptionRequested:
+		return shardapi.ExemptionRequested
+	case order.Renewal:
+		return shardapi.ExemptionIssuedNames
+	}
+	return shardapi.ExemptionNone
+}
+
+// findLateExemption returns the exemption that order has now, if that lifts refusal.
+func (r *renewalPolicy) findLateExemption(ctx *call.Context, order *shardapi.Order, refusal *quota.Rejection) (shardapi.Exemption, error) {
+	if order.Exemption >= shardapi.ExemptionRevocation {
+		return order.Exemption, nil
+	}
+	replaced, err := r.findReplacedCertificate(ctx, order)
+	if replaced.predecessor != nil {
+		replaced, err = r.checkReplacedRecord(ctx, order, replaced.record)
+	}
+	if err != nil || replaced.exemption != shardapi.ExemptionNone {
+		return replaced.exemption, err
+	}
+	if exemptsRenewals(refusal) {
+		if precedent, err := r.fetchPrecedent(ctx, order); err != nil || precedent != shardapi.PrecedentNone {
+			return shardapi.ExemptionIssuedNames, err
+		}
+	}
+	if replaced.record != nil && replaced.record.Status.IsStale {
+		return shardapi.ExemptionNone, certificates.ErrStaleStatus
+	}
+	return shardapi.ExemptionNone, nil
+}
+
+// recordExemption stores in issuance what later renewals must know about the exemption that its order has used.
+func recordExemption(issuance *shardapi.Issuance, order *shardapi.Order, exemption shardapi.Exemption) {
+	issuance.HasPassedLimit = exemption == shardapi.ExemptionRevocation
+	issuance.HasUnchargedNames = exemption == shardapi.ExemptionRequested && !order.Renewal
+}
