@@ -9,11 +9,11 @@ import (
 )
 
 // simulateBacklog offers orders at 80% of the capacity. After 5 s the CPUs need stallTime for other work, as when a
-// sequencer resumes. A refused client observes Retry-After. It returns the fraction of the next 10 s of arrivals
+// sequencer resumes. A rejected client observes Retry-After. It returns the fraction of the next 10 s of arrivals
 // that were admitted within 6 s, which leaves 4 s for the order itself.
 func simulateBacklog(stallTime time.Duration, sampleClient func(*rand.Rand) Client) float64 {
 	const cost, arrivalInterval = 2 * orderCost, 1250 * time.Microsecond
-	s := &simulation{gate: NewController(testCPUCount), start: time.Unix(1e9, 0)}
+	s := &simulation{controller: NewController(testCPUCount), start: time.Unix(1e9, 0)}
 	s.now = s.start
 	stallStart, random := s.start.Add(5*time.Second), rand.New(rand.NewPCG(1, 1))
 	retries := map[time.Time][]func(){}
@@ -41,8 +41,8 @@ func simulateBacklog(stallTime time.Duration, sampleClient func(*rand.Rand) Clie
 		})
 		attempt = func() {
 			work.Kind, attemptTime = Request, s.now
-			if verdict := s.gate.Submit(&work, finish, s.now); verdict != Queued {
-				finish(verdict == Admitted)
+			if result := s.controller.Submit(&work, finish, s.now); result != Queued {
+				finish(result == Admitted)
 			}
 		}
 		attempt()
@@ -87,13 +87,13 @@ func TestBacklogMakesFewArrivalsLate(t *testing.T) {
 	}
 }
 
-func TestBurstIsAbsorbedWithoutARefusalUnlessTheOverloadLasts(t *testing.T) {
+func TestBurstIsAbsorbedWithoutARejectionUnlessTheOverloadLasts(t *testing.T) {
 	orders := newOrderSource(ordersPerSecond/2, 1, 1, 1000)
 	orders.completesOrders = true
 	result := simulate(orders)
 	result.backlog += 3 * time.Second * testCPUCount
 	if result.runFor(20 * time.Second); orders.rejectedCount > 0 {
-		t.Errorf("%d orders were refused after 3 s of other work, expected none", orders.rejectedCount)
+		t.Errorf("%d orders were rejected after 3 s of other work, expected none", orders.rejectedCount)
 	}
 	orders.costFactor = 3
 	result.runFor(30 * time.Second)
@@ -111,7 +111,7 @@ func TestLargestAccountDoesNotBearTheWholeWaitOfABurst(t *testing.T) {
 	result.runFor(8 * time.Second)
 	largest.costFactor, others.costFactor = 1, 1
 	if result.runFor(20 * time.Second); largest.rejectedCount+others.rejectedCount > 0 {
-		t.Errorf("%d orders of the largest account and %d others were refused, expected none", largest.rejectedCount, others.rejectedCount)
+		t.Errorf("%d orders of the largest account and %d others were rejected, expected none", largest.rejectedCount, others.rejectedCount)
 	}
 }
 
@@ -121,7 +121,7 @@ func TestFloodStartsFewOrdersDuringAStallOfTheShard(t *testing.T) {
 	flood.admittedCount, flood.costFactor = 0, 0.01 // The CPU is idle.
 	for begunCount, end := 0, result.now.Add(5*time.Second); result.now.Before(end); result.runFor(time.Millisecond) {
 		for ; begunCount < flood.admittedCount; begunCount++ {
-			result.gate.BeginOrder(Client{1, 1})
+			result.controller.BeginOrder(Client{1, 1})
 		}
 	}
 	if flood.admittedCount > ordersPerSecond {

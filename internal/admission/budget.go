@@ -70,7 +70,7 @@ func (b *cpuBudget) renew(delay, target time.Duration) {
 }
 
 // backendBudget follows the congestion of the shards. Only work of the kind Request uses it, so congestion delays
-// neither the orders that were admitted nor the handshakes and input that carry refusals.
+// neither the orders that were admitted nor the handshakes and input that carry rejections.
 type backendBudget struct {
 	budget
 	isCongested bool // during this tick

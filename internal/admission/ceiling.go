@@ -35,11 +35,11 @@ func (c *rateCeiling) spend(cost time.Duration) {
 }
 
 // ReportCertification returns the cost of a certified order to the ceiling. It shows that nothing stalls, so an idle CPU is spare capacity.
-func (g *Controller) ReportCertification(cost time.Duration) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.ceiling.isActive() {
-		g.ceiling.refundedCost += cost
+func (c *Controller) ReportCertification(cost time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ceiling.isActive() {
+		c.ceiling.refundedCost += cost
 	}
 }
 

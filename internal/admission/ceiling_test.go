@@ -10,12 +10,12 @@ import (
 func TestSeparateBurstsDoNotLimitLaterRequests(t *testing.T) {
 	for burstCount := range 2 * sustainedSampleCount {
 		synctest.Test(t, func(t *testing.T) {
-			gate := NewController(testCPUCount)
+			controller := NewController(testCPUCount)
 			var runner sync.WaitGroup
-			runner.Go(func() { gate.Run(t.Context(), func() {}) })
+			runner.Go(func() { controller.Run(t.Context(), func() {}) })
 			t.Cleanup(runner.Wait)
 			submitOrder := func() Result {
-				return gate.Submit(&Work{Kind: Request, Cost: orderCost, IsOrder: true}, ignoringWaiter{}, time.Now())
+				return controller.Submit(&Work{Kind: Request, Cost: orderCost, IsOrder: true}, ignoringWaiter{}, time.Now())
 			}
 			for range burstCount {
 				for range 20000 {
@@ -25,8 +25,8 @@ func TestSeparateBurstsDoNotLimitLaterRequests(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			for index := range 1000 {
-				if verdict := submitOrder(); verdict != Admitted {
-					t.Fatalf("after %d bursts, request %d to the idle gate has verdict %d, expected %d", burstCount, index, verdict, Admitted)
+				if result := submitOrder(); result != Admitted {
+					t.Fatalf("after %d bursts, request %d to the idle controller has result %d, expected %d", burstCount, index, result, Admitted)
 				}
 				time.Sleep(2 * orderCost)
 			}
@@ -43,6 +43,6 @@ func TestRejectionsEndSoonAfterASustainedCPUShortage(t *testing.T) {
 	result.runFor(3 * time.Second)
 	orders.rejectedCount = 0
 	if result.runFor(10 * time.Second); orders.rejectedCount > 0 {
-		t.Errorf("%d orders were refused at half of the capacity, over 3 s after the overload", orders.rejectedCount)
+		t.Errorf("%d orders were rejected at half of the capacity, over 3 s after the overload", orders.rejectedCount)
 	}
 }

@@ -1,6 +1,17 @@
 // Package admission divides a server's resources between its clients, so that one client can use what is
 // free but cannot take it from the others. Controller divides CPU time, Queue and Semaphore divide turns, Pool
-// divides what can be taken back, and Slots what cannot. journal/admission-control.md explains the design.
+// divides what can be taken back, and Slots what cannot. journal/admission-control.md has the measurements.
+//
+// A Client is a network and an account in it. Each resource is divided between networks first, so further accounts
+// gain nothing. A Controller has a budget of CPU time and one for the backends, which each Tick renews from the observed
+// scheduling delay and congestion. Work within its budgets is admitted at once. Other work waits in the fair queue of its Kind,
+// until it is admitted, displaced by a smaller client or overdue.
+//
+// Invariants:
+//   - No work waits while its budgets have a balance.
+//   - Every queue has a bounded size. The waiter of queued work is resumed exactly once.
+//   - A full queue displaces the items of its largest client, so a flood is rejected before the work of others.
+//   - Submit and Tick take the time as an argument and perform no I/O, so tests drive them in simulated time.
 package admission
 
 import (

@@ -8,12 +8,12 @@ const (
 	// A network may submit unrewardedBurst of work that has to wait, which covers an order of 100 names, and then
 	// 1/unrewardedDivisor of one CPU.
 	unrewardedBurst, unrewardedDivisor = 100 * time.Millisecond, 100
-	// While the common share gets over minCommonFraction of the admitted work, the gate aims at commonTargetDelay. Each of an order's
+	// While the common share gets over minCommonFraction of the admitted work, the controller aims at commonTargetDelay. Each of an order's
 	// steps waits for the CPU several times, and the last few percent of it would only go to those networks.
 	minCommonFraction, commonTargetDelay = 0.05, targetDelay / 5
 )
 
-// commonShareTable finds the networks that keep submitting work to a busy gate and complete no order. Addresses are cheap
+// commonShareTable finds the networks that keep submitting work to a busy controller and complete no order. Addresses are cheap
 // and certificates are not, so all of those networks together count as one. The table is direct-mapped by the hash of a
 // network. A collision never puts another network into the common share, and never takes one out.
 type commonShareTable struct {
@@ -67,10 +67,10 @@ func (t *commonShareTable) selectTargetDelay(elapsed time.Duration) time.Duratio
 }
 
 // selectShare returns the client whose turns work uses while it waits.
-func (g *Controller) selectShare(work *Work, now time.Time) Client {
-	index := g.priorities.hashNetwork(work.Client)
+func (c *Controller) selectShare(work *Work, now time.Time) Client {
+	index := c.priorities.hashNetwork(work.Client)
 	// Priority requests have their own bounds.
-	if work.Kind != Priority && g.commonShare.chargeWork(index, work.Client.Network, work.Cost, now) && g.rewards[index] <= 0 {
+	if work.Kind != Priority && c.commonShare.chargeWork(index, work.Client.Network, work.Cost, now) && c.rewards[index] <= 0 {
 		return Client{Network: commonNetwork, Account: work.Client.Network}
 	}
 	return work.Client

@@ -4,9 +4,9 @@ import "time"
 
 // A handshake costs a third of an order, and what it is good for depends on the client (journal/overload-with-new-connections.md):
 //
-//   - Most clients place one order on a connection. If that order were refused, the handshake would be wasted. A handshake that has
+//   - Most clients place one order on a connection. If that order were rejected, the handshake would be wasted. A handshake that has
 //     to wait therefore also pays for an order, which then waits no more, so such a client gets either a certificate or a reset.
-//   - A client with a pool opens a connection because all of its others are busy, and stops once enough of them carry prompt refusals.
+//   - A client with a pool opens a connection because all of its others are busy, and stops once enough of them carry prompt rejections.
 //     Its handshakes pay for nothing else, and never stop altogether.
 
 const (
@@ -21,7 +21,7 @@ const (
 	minPooledRatePerCPU = 256
 )
 
-// Connection is what a Controller knows about a client's connection. The zero value is a new one. The gate's mutex guards the fields.
+// Connection is what a Controller knows about a client's connection. The zero value is a new one. The controller's mutex guards the fields.
 type Connection struct {
 	// prepaidCost is reserved in the CPU budget for the requests until prepaymentEnd.
 	prepaidCost   time.Duration
@@ -36,11 +36,11 @@ type poolTable struct {
 	lastHandshakeTime time.Time
 }
 
-func (g *Controller) recordConnectionUse(work *Work) {
+func (t *poolTable) recordConnectionUse(work *Work, priorities *priorityTable) {
 	if !work.IsOrder || work.Connection == nil {
 		return
 	}
-	score := &g.pools.scores[g.priorities.hashNetwork(work.Client)]
+	score := &t.scores[priorities.hashNetwork(work.Client)]
 	if work.Connection.hasOrdered {
 		*score = min(*score+reuseScore, maxPoolScore)
 	} else {
@@ -50,30 +50,29 @@ func (g *Controller) recordConnectionUse(work *Work) {
 }
 
 // prepareHandshake completes item, a handshake of work that has to wait.
-func (g *Controller) prepareHandshake(item *Item, work *Work, now time.Time) {
+func (t *poolTable) prepareHandshake(item *Item, work *Work, priorities *priorityTable, now time.Time) {
 	switch {
 	case work.IsInCommonShare():
-	case g.pools.scores[g.priorities.hashNetwork(work.Client)] >= minPoolScore:
-		g.pools.lastHandshakeTime = now
+	case t.scores[priorities.hashNetwork(work.Client)] >= minPoolScore:
+		t.lastHandshakeTime = now
 	case work.Connection != nil:
 		item.prepaying, item.cpuTime = work.Connection, work.Cost+prepaidOrderCost
 	}
 }
 
 // isPoolWaiting reports whether the queue of handshakes may contain one of a pool.
-func (g *Controller) isPoolWaiting() bool {
-	handshakes := g.queues[Handshake]
-	return handshakes.Len() > 0 && !g.pools.lastHandshakeTime.Before(handshakes.getOldest().StartTime)
+func (t *poolTable) isPoolWaiting(handshakes *Queue) bool {
+	return handshakes.Len() > 0 && !t.lastHandshakeTime.Before(handshakes.getOldest().StartTime)
 }
 
 // spendPrepayment returns the reserved part of the cost of work to the CPU budget, and reports whether work may go ahead.
-func (g *Controller) spendPrepayment(work *Work, now time.Time) bool {
+func (c *Controller) spendPrepayment(work *Work, now time.Time) bool {
 	connection := work.Connection
 	if work.Kind != Request || connection == nil || connection.prepaidCost == 0 || now.After(connection.prepaymentEnd) {
 		return false
 	}
 	amount := min(work.Cost, connection.prepaidCost)
 	connection.prepaidCost -= amount
-	g.cpu.balance += amount
-	return work.Cost <= amount+prepaidOrderCost && g.hasBackendBalance()
+	c.cpu.balance += amount
+	return work.Cost <= amount+prepaidOrderCost && c.hasBackendBalance()
 }

@@ -11,7 +11,7 @@ import (
 // admission of its handshake. A client makes up to attemptCount connections, and each reset takes resetCost. It returns the counts of the last 10 of 30 s.
 func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshakes *source, admittedOrderCount, rejectedOrderCount int, result *simulation) {
 	const handshakeCost, orderDelay = orderCost / 3, time.Second
-	s := &simulation{gate: NewController(testCPUCount), start: time.Unix(1e9, 0)}
+	s := &simulation{controller: NewController(testCPUCount), start: time.Unix(1e9, 0)}
 	s.now, handshakes = s.start, new(source)
 	dueOrders := map[time.Time][]*Connection{}
 	type attempt struct {
@@ -20,8 +20,8 @@ func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshak
 	}
 	var attempts []attempt
 	submit := func(work *Work, finish funcWaiter) {
-		if verdict := s.gate.Submit(work, finish, s.now); verdict != Queued {
-			finish(verdict == Admitted)
+		if result := s.controller.Submit(work, finish, s.now); result != Queued {
+			finish(result == Admitted)
 		}
 	}
 	for ; s.now.Sub(s.start) < 30*time.Second; s.runFor(time.Millisecond) {
@@ -65,7 +65,7 @@ func simulateNewConnections(attemptCount int, resetCost time.Duration) (handshak
 func TestOverloadWithNewConnectionsWastesNoHandshake(t *testing.T) {
 	handshakes, admittedCount, rejectedCount, result := simulateNewConnections(1, 0)
 	if capacity := 10 * ordersPerSecond * 3 / 4; rejectedCount > 0 || admittedCount < capacity*85/100 {
-		t.Errorf("%d orders were admitted and %d refused after their handshake, expected 85%% of %d and none", admittedCount, rejectedCount, capacity)
+		t.Errorf("%d orders were admitted and %d rejected after their handshake, expected 85%% of %d and none", admittedCount, rejectedCount, capacity)
 	}
 	if handshakes.longestWait > 6*time.Second || result.longestBacklog > time.Second {
 		t.Errorf("a handshake waited for %v and the CPU's backlog reached %v, expected at most 6 s and 1 s", handshakes.longestWait, result.longestBacklog)
@@ -90,16 +90,16 @@ func TestKnownIssueResetsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
 }
 
 func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {
-	gate, now := NewController(1), time.Unix(1e9, 0)
-	gate.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
+	controller, now := NewController(1), time.Unix(1e9, 0)
+	controller.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
 	pool, reused := Client{Network: 1}, new(Connection)
-	gate.ReportCompletion(pool, time.Second)
+	controller.ReportCompletion(pool, time.Second)
 	var connections []*Connection
 	admittedCount := 0
 	submitHandshakes := func() {
 		for range 100 {
 			connections = append(connections, new(Connection))
-			gate.Submit(&Work{Client: pool, Kind: Handshake, Cost: orderCost, Connection: connections[len(connections)-1]}, funcWaiter(func(admitted bool) {
+			controller.Submit(&Work{Client: pool, Kind: Handshake, Cost: orderCost, Connection: connections[len(connections)-1]}, funcWaiter(func(admitted bool) {
 				if admitted {
 					admittedCount++
 				}
@@ -107,16 +107,16 @@ func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {
 		}
 		for range 100 {
 			now = now.Add(tickInterval)
-			gate.Tick(0, now)
+			controller.Tick(0, now)
 		}
 	}
 	if submitHandshakes(); admittedCount > 0 {
 		t.Fatalf("%d handshakes were admitted without a budget, expected none before a connection is reused", admittedCount)
 	}
 	now = now.Add(maxHandshakeWait)
-	gate.Tick(0, now)
+	controller.Tick(0, now)
 	for range 20 {
-		gate.Submit(&Work{Client: pool, Cost: orderCost, IsOrder: true, Connection: reused}, ignoringWaiter{}, now)
+		controller.Submit(&Work{Client: pool, Cost: orderCost, IsOrder: true, Connection: reused}, ignoringWaiter{}, now)
 	}
 	if submitHandshakes(); admittedCount != 100 || connections[len(connections)-1].prepaidCost > 0 {
 		t.Errorf("%d of 100 handshakes of a pool were admitted, and the last prepaid %v", admittedCount, connections[len(connections)-1].prepaidCost)

@@ -12,7 +12,7 @@ import (
 // The model's CPU times follow profiles of a cluster on 2 cores (journal/sustained-overload.md). An order takes orderCost.
 const (
 	modelRequestCount      = 5                     // newOrder, authorization, challenge, finalize and download
-	modelRejectionCost     = 43 * time.Microsecond // to read and answer any request
+	modelRejectionCost     = 43 * time.Microsecond // to read and respond to any request
 	modelHandlerCost       = orderCost/modelRequestCount - modelRejectionCost
 	modelHandshakeEstimate = 330 * time.Microsecond
 	modelHandshakeCost     = 600 * time.Microsecond
@@ -38,7 +38,7 @@ func (i interval) getRemainder(elapsed time.Duration) time.Duration {
 func (i interval) contains(elapsed time.Duration) bool { return i.getRemainder(elapsed) > 0 }
 
 // frontendModel runs whole orders of pooled HTTP/1.1 clients at one address through a Controller, in virtual time. Unlike
-// simulation it charges refusals and handshakes, and does most of an order's work after its admission.
+// simulation it charges rejections and handshakes, and does most of an order's work after its admission.
 type frontendModel struct {
 	// load and floodLoad are multiples of the capacity, from 1,000 accounts and from one.
 	load, floodLoad float64
@@ -52,7 +52,7 @@ type frontendModel struct {
 	// measured selects the arrivals and deliveries that count.
 	measured interval
 
-	gate            *Controller
+	controller      *Controller
 	random          *rand.Rand
 	elapsed         time.Duration
 	timers          map[time.Duration][]func()
@@ -90,9 +90,9 @@ func (m *frontendModel) getDeliveredFraction() float64 {
 func (m *frontendModel) run() {
 	const rampTime = 5 * time.Second
 	m.orderTimeout = cmp.Or(m.orderTimeout, modelOrderTimeout)
-	m.gate, m.random, m.timers = NewController(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
-	m.gate.retries.hashKey = func(key requestKey) uint64 { return hashWithoutSeed(key.client.Account, key.payload) }
-	m.gate.priorities.hashStep = func(step Step) uint64 { return hashWithoutSeed(uint64(step.Number), step.Order[:]) }
+	m.controller, m.random, m.timers = NewController(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
+	m.controller.retries.hashKey = func(key requestKey) uint64 { return hashWithoutSeed(key.client.Account, key.payload) }
+	m.controller.priorities.hashStep = func(step Step) uint64 { return hashWithoutSeed(uint64(step.Number), step.Order[:]) }
 	accounts := rand.NewZipf(m.random, 1.01, 1, 999)
 	m.scheduleTick()
 	for dueCount := 0.0; m.elapsed < m.measured.end+m.orderTimeout; m.elapsed += time.Millisecond {
@@ -147,15 +147,15 @@ func (m *frontendModel) scheduleTick() {
 	dueTime := m.elapsed + tickInterval
 	m.addTimer(dueTime, func() {
 		m.addJob(0, func() {
-			m.gate.Tick(m.elapsed-dueTime, m.getTime())
+			m.controller.Tick(m.elapsed-dueTime, m.getTime())
 			m.scheduleTick()
 		})
 	})
 }
 
 func (m *frontendModel) submitWork(work *Work, resume funcWaiter) {
-	if verdict := m.gate.Submit(work, resume, m.getTime()); verdict != Queued {
-		resume(verdict == Admitted)
+	if result := m.controller.Submit(work, resume, m.getTime()); result != Queued {
+		resume(result == Admitted)
 	}
 }
 
@@ -211,7 +211,7 @@ func (m *frontendModel) sendRequest(order *modelOrder, index int) {
 				return
 			}
 			if index == 0 {
-				m.gate.BeginOrder(order.client)
+				m.controller.BeginOrder(order.client)
 			}
 			m.addJob(modelHandlerCost/2, func() {
 				m.addTimer(m.getReplyTime(index), func() { m.addJob(modelHandlerCost/2, func() { m.handleResponse(order, index) }) })
@@ -220,7 +220,7 @@ func (m *frontendModel) sendRequest(order *modelOrder, index int) {
 	})
 }
 
-// getReplyTime returns when the shard answers the call that the request at index makes now.
+// getReplyTime returns when the shard replies to the call that the request at index makes now.
 func (m *frontendModel) getReplyTime(index int) time.Duration {
 	const finalizeIndex, callTime = 3, 20 * time.Millisecond
 	replyTime := m.elapsed + callTime
@@ -248,16 +248,16 @@ func (m *frontendModel) handleRejection(order *modelOrder, index int, work *Work
 func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 	m.longestRequest, order.requestTime = max(m.longestRequest, m.elapsed-order.requestTime), m.elapsed
 	if index == 0 {
-		m.gate.EndOrder(order.client)
+		m.controller.EndOrder(order.client)
 	}
 	switch latency := m.elapsed - order.arrivalTime; {
 	case latency > m.orderTimeout: // The client has closed its connection.
 	case index < modelRequestCount-1:
-		m.gate.GrantCredit(order.id, 0)
+		m.controller.GrantCredit(order.id, 0)
 		m.sendRequest(order, index+1)
 	default:
-		m.gate.ReportCompletion(order.client, orderCost)
-		m.gate.ReportCertification(orderCost)
+		m.controller.ReportCompletion(order.client, orderCost)
+		m.controller.ReportCertification(orderCost)
 		m.idleConnections = append(m.idleConnections, order.connection)
 		if m.measured.contains(m.elapsed) {
 			m.deliveredCount++

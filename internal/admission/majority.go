@@ -30,17 +30,17 @@ func (v *majorityVote) isOther(client Client) bool {
 func (v *majorityVote) hasMajority() bool { return v.lead > maxMajorityLead/2 }
 
 // BeginOrder counts an admitted order of client until the matching EndOrder, which follows the shard's response.
-func (g *Controller) BeginOrder(client Client) { g.findStartingOrders(client).Add(1) }
+func (c *Controller) BeginOrder(client Client) { c.findStartingOrders(client).Add(1) }
 
 // EndOrder follows each BeginOrder.
-func (g *Controller) EndOrder(client Client) { g.findStartingOrders(client).Add(-1) }
+func (c *Controller) EndOrder(client Client) { c.findStartingOrders(client).Add(-1) }
 
-func (g *Controller) findStartingOrders(client Client) *atomic.Int32 {
-	return &g.startingOrders[maphash.Comparable(g.priorities.seed, client)%counterCount]
+func (c *Controller) findStartingOrders(client Client) *atomic.Int32 {
+	return &c.startingOrders[maphash.Comparable(c.priorities.seed, client)%counterCount]
 }
 
 // hasTooManyOrders bounds the orders of one account that wait for a shard during a sustained overload. A stalled shard
 // leaves the CPU idle, and each order that is admitted then occupies a connection, and has priority for its steps afterwards.
-func (g *Controller) hasTooManyOrders(client Client) bool {
-	return g.ceiling.isActive() && int64(g.findStartingOrders(client).Load()) >= g.queueLength/2
+func (c *Controller) hasTooManyOrders(client Client) bool {
+	return c.ceiling.isActive() && int64(c.findStartingOrders(client).Load()) >= c.queueLength/2
 }

@@ -14,7 +14,7 @@ const (
 	otherBacklogWait             = 500 * time.Millisecond
 	// minPacedRate is in handshakes a second.
 	minPacedRate = 100
-	// While paced handshakes are being refused, their queue has the length for sheddingWait. A longer one admits no more of them, and
+	// While paced handshakes are being rejected, their queue has the length for sheddingWait. A longer one admits no more of them, and
 	// makes a client that reconnects wait for maxHandshakeWait at each attempt.
 	sheddingWait = time.Second
 )
@@ -40,25 +40,25 @@ func (p *handshakePacer) spend() {
 
 // getPacedWait returns the longest wait of a handshake, or 0 if handshakes must not be paced: one of a pool waits, or
 // there is a backlog of other work, which would take all that the handshakes leave.
-func (g *Controller) getPacedWait(now time.Time) time.Duration {
-	for kind, queue := range g.queues {
+func (c *Controller) getPacedWait(now time.Time) time.Duration {
+	for kind, queue := range c.queues {
 		if Kind(kind) != Handshake && queue.getLongestWait(now) >= otherBacklogWait {
 			return 0
 		}
 	}
-	if g.isPoolWaiting() {
+	if c.pools.isPoolWaiting(c.queues[Handshake]) {
 		return 0
 	}
-	return g.queues[Handshake].getLongestWait(now)
+	return c.queues[Handshake].getLongestWait(now)
 }
 
 // getHandshakeCapacity is lower in a lasting overload, unless the networks that complete no order are part of it.
-func (g *Controller) getHandshakeCapacity(now time.Time) int64 {
-	p := &g.pacer
-	if !p.isActive || now.Sub(p.lastRejectionTime) >= sheddingWait || g.queues[Handshake].getNetworkSize(Client{Network: commonNetwork}) > 0 {
-		return g.handshakeCapacity
+func (c *Controller) getHandshakeCapacity(now time.Time) int64 {
+	p := &c.pacer
+	if !p.isActive || now.Sub(p.lastRejectionTime) >= sheddingWait || c.queues[Handshake].getNetworkSize(Client{Network: commonNetwork}) > 0 {
+		return c.handshakeCapacity
 	}
-	return min(g.handshakeCapacity, int64(max(p.rate, minPacedRate)*sheddingWait.Seconds()))
+	return min(c.handshakeCapacity, int64(max(p.rate, minPacedRate)*sheddingWait.Seconds()))
 }
 
 func (p *handshakePacer) recordRejections(rejectedCount uint64, now time.Time) {

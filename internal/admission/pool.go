@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// Pool bounds a resource that can be taken back, such as connections or their buffers. One client may hold
+// Pool bounds a resource that can be taken back, such as connections or their buffers. One client may use
 // all of it; above the capacity the largest client loses its holdings. It is safe for concurrent use.
 type Pool[T any] struct {
 	capacity int64
@@ -14,7 +14,7 @@ type Pool[T any] struct {
 	ranking  Ranking[T] // zero unless from NewRankedPool
 }
 
-// Holding is the part of a Pool that one owner, such as a connection, holds. Its size is initially 0.
+// Holding is the part of a Pool that one owner, such as a connection, uses. Its size is initially 0.
 type Holding[T any] struct {
 	Client Client
 	Owner  T

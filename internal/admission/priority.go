@@ -85,24 +85,24 @@ func (t *priorityTable) grantCredit(step Step) {
 }
 
 // GrantCredit lets the next steps of an admitted order and of its authorizations go ahead.
-func (g *Controller) GrantCredit(order [16]byte, authorizationCount int) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (c *Controller) GrantCredit(order [16]byte, authorizationCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for number := range 1 + authorizationCount {
-		g.priorities.grantCredit(Step{order, number})
+		c.priorities.grantCredit(Step{order, number})
 	}
 }
 
 // ConfirmStep records that submitted work continues an order of its signer. If another frontend admitted that
 // order, it gets credit here too, and the allowance that work has spent is returned.
-func (g *Controller) ConfirmStep(work *Work) {
+func (c *Controller) ConfirmStep(work *Work) {
 	if work.Step == (Step{}) {
 		return
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.priorities.grantCredit(work.Step)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.priorities.grantCredit(work.Step)
 	if work.Step = (Step{}); work.Kind == Priority {
-		*g.priorities.findAllowance(work.Client) -= work.Cost * allowanceDivisor
+		*c.priorities.findAllowance(work.Client) -= work.Cost * allowanceDivisor
 	}
 }

@@ -14,7 +14,7 @@ const modelFaultStart = 20 * time.Second
 // The errors of checkOnTimeFraction, checkRequestTime and checkDeliveredFraction.
 const (
 	latePattern        = `([\d.]+) of the orders finished within 10 s, expected 0\.99`
-	noResponsePattern  = `a request was unanswered for ([\d.]+)s, expected at most 6 s`
+	noResponsePattern  = `a request was without a response for ([\d.]+)s, expected at most 6 s`
 	undeliveredPattern = `([\d.]+) of the capacity was delivered, expected 0\.85`
 )
 
@@ -58,7 +58,7 @@ func checkDeliveredFraction(fraction float64) error {
 
 func (m *frontendModel) checkRequestTime() error {
 	if m.longestRequest > 6*time.Second {
-		return fmt.Errorf("a request was unanswered for %v, expected at most 6 s", m.longestRequest)
+		return fmt.Errorf("a request was without a response for %v, expected at most 6 s", m.longestRequest)
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func NewQueue() *Queue { return &Queue{root: newNode(0, nil), staleAge: defaultS
 // Len returns the number of items.
 func (q *Queue) Len() int { return q.arrivals.Len() }
 
-// Push adds item, unless it exceeds capacity and its client is the largest. Otherwise it refuses the newest
+// Push adds item, unless it exceeds capacity and its client is the largest. Otherwise it rejects the newest
 // items of larger clients to make room, so a flooding client loses only its own.
 func (q *Queue) Push(item Item, capacity int64) bool {
 	for freed := int64(0); q.root.size+item.Size > capacity && freed < item.Size; {
@@ -107,7 +107,7 @@ func (q *Queue) Pop(now time.Time) Item {
 	return next.Item
 }
 
-// RejectBefore refuses the items that started at cutoff or earlier.
+// RejectBefore rejects the items that started at cutoff or earlier.
 func (q *Queue) RejectBefore(cutoff time.Time) {
 	for q.Len() > 0 && !q.getOldest().StartTime.After(cutoff) {
 		q.rejectItem(q.getOldest())

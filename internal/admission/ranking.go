@@ -9,7 +9,7 @@ const sampleSize = 32
 type Ranking[T any] struct {
 	// GetRank is called with the pool's mutex held. Of the sampled holdings, the lowest rank is evicted.
 	GetRank func(T) int64
-	// SmallSize is what an ordinary client holds. While no network holds more, only the rank counts. Otherwise
+	// SmallSize is what an ordinary client has. While no network has more, only the rank counts. Otherwise
 	// many addresses with one holding each would displace a client that has two.
 	SmallSize int64
 }
@@ -24,7 +24,7 @@ func NewRankedPool[T any](capacity int64, ranking Ranking[T]) *Pool[T] {
 // Usage is the state of a Pool as one client sees it.
 type Usage struct {
 	IsFull bool
-	// OwnSize is what the client's network holds, and LargestSize what the largest does.
+	// OwnSize is what the client's network has, and LargestSize what the largest does.
 	OwnSize, LargestSize int64
 }
 

@@ -7,7 +7,7 @@ import (
 
 const (
 	retryTableSize = 1 << 18
-	// A second refusal makes an order late, so retries get retryWeight turns for one of first attempts, and their
+	// A second rejection makes an order late, so retries get retryWeight turns for one of first attempts, and their
 	// queue is retryCapacityFactor times as long (journal/backlog.md).
 	retryWeight, retryCapacityFactor = 16, 4
 	// One client's retries go ahead for 1/retryShareDivisor of the cost of all admitted requests, in bursts of
@@ -62,42 +62,42 @@ func (t *retryTable) recordAttempt(work *Work, now time.Time) (isRetry bool, age
 	return true, age
 }
 
-// shouldDeferOrder reports whether a refusal makes an order late, so that an early retry would only make others late too.
-func (g *Controller) shouldDeferOrder(client Client, isRepeated bool) bool {
-	if g.ceiling.isActive() && !g.majority.isOther(client) {
+// shouldDeferOrder reports whether a rejection makes an order late, so that an early retry would only make others late too.
+func (c *Controller) shouldDeferOrder(client Client, isRepeated bool) bool {
+	if c.ceiling.isActive() && !c.majority.isOther(client) {
 		return true
 	}
-	retryCount := g.queues[retry].root.size
-	return retryCount >= retryCapacityFactor*g.queueLength/2 || isRepeated && retryCount+g.queues[Request].root.size >= g.queueLength/8
+	retryCount := c.queues[retry].root.size
+	return retryCount >= retryCapacityFactor*c.queueLength/2 || isRepeated && retryCount+c.queues[Request].root.size >= c.queueLength/8
 }
 
 // promoteRetry reports whether work repeats a request and may go ahead of first attempts. Anybody can repeat
 // one, so a network without a reward pays from its allowance, and only while few of its requests wait.
-func (g *Controller) promoteRetry(work *Work, now time.Time) bool {
+func (c *Controller) promoteRetry(work *Work, now time.Time) bool {
 	if work.Kind != Request || work.Path == "" {
 		return false
 	}
 	var age time.Duration
-	work.IsRepeated, age = g.retries.recordAttempt(work, now)
-	work.isDeferred = work.IsOrder && g.shouldDeferOrder(work.Client, work.IsRepeated)
+	work.IsRepeated, age = c.retries.recordAttempt(work, now)
+	work.isDeferred = work.IsOrder && c.shouldDeferOrder(work.Client, work.IsRepeated)
 	if !work.IsRepeated || work.IsOrder && age >= lateAge {
 		return false
 	}
-	hasReward := *g.findReward(work.Client) > 0
-	if !hasReward && (work.IsInCommonShare() || g.queues[Request].getNetworkSize(work.Client)+g.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog) {
+	hasReward := *c.findReward(work.Client) > 0
+	if !hasReward && (work.IsInCommonShare() || c.queues[Request].getNetworkSize(work.Client)+c.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog) {
 		return false
 	}
-	holder := work.Client
-	if g.hasOtherNetworks(holder) {
-		holder.Account = 0
+	client := work.Client
+	if c.hasOtherNetworks(client) {
+		client.Account = 0
 	}
-	burst := retryBurstPerCPU * time.Duration(g.cpuCount)
-	return g.retries.spendShare(holder, work.Cost, burst) && (hasReward || g.priorities.spendAllowance(work, now))
+	burst := retryBurstPerCPU * time.Duration(c.cpuCount)
+	return c.retries.spendShare(client, work.Cost, burst) && (hasReward || c.priorities.spendAllowance(work, now))
 }
 
-// spendShare reports false if the retries of holder have exceeded their part of the admitted requests by burst.
-func (t *retryTable) spendShare(holder Client, cost, burst time.Duration) bool {
-	repaidAt := &t.repaidAt[t.hashKey(requestKey{client: holder})%counterCount]
+// spendShare reports false if the retries of client have exceeded their part of the admitted requests by burst.
+func (t *retryTable) spendShare(client Client, cost, burst time.Duration) bool {
+	repaidAt := &t.repaidAt[t.hashKey(requestKey{client: client})%counterCount]
 	if *repaidAt-t.admittedCost >= burst*retryShareDivisor {
 		return false
 	}
@@ -105,16 +105,16 @@ func (t *retryTable) spendShare(holder Client, cost, burst time.Duration) bool {
 	return true
 }
 
-// SelectRetryAfter returns the seconds after which a client should repeat work, which was refused after waitTime. draw is
-// a random number that spreads the retries. A first refusal delays a request by 2 to 4 s in all, which leaves an order
+// SelectRetryAfter returns the seconds after which a client should repeat work, which was rejected after waitTime. sample is
+// a random number that spreads the retries. A first rejection delays a request by 2 to 4 s in all, which leaves an order
 // time for slow sites. Further ones show a lasting overload, in which frequent retries would only take CPU time.
 // A deferred order stays away for 10 to 30 s, in which the backlog can drain.
-func (w *Work) SelectRetryAfter(waitTime time.Duration, draw uint32) int {
+func (w *Work) SelectRetryAfter(waitTime time.Duration, sample uint32) int {
 	if w.isDeferred {
-		return 10 + int(draw%21)
+		return 10 + int(sample%21)
 	}
 	if w.IsRepeated {
-		return 2 + int(draw%4)
+		return 2 + int(sample%4)
 	}
-	return max(2+int(draw%3)-int(waitTime/time.Second), 1)
+	return max(2+int(sample%3)-int(waitTime/time.Second), 1)
 }

@@ -34,12 +34,12 @@ func TestRetryingFloodDisplacesNoFirstAttempt(t *testing.T) {
 		orders.rejectedCount, orders.longestWait = 0, 0
 		result.runFor(5 * time.Second)
 		if orders.rejectedCount > 0 || orders.longestWait > maxWait/2 {
-			t.Errorf("beside %s, %d orders were refused and one waited %v", name, orders.rejectedCount, orders.longestWait)
+			t.Errorf("beside %s, %d orders were rejected and one waited %v", name, orders.rejectedCount, orders.longestWait)
 		}
 	}
 }
 
-// newRetryingSource overloads the gate with one issuing network, whose accounts repeat their orders.
+// newRetryingSource overloads the controller with one issuing network, whose accounts repeat their orders.
 func newRetryingSource() *source {
 	orders := newOrderSource(3*ordersPerSecond, 1, 1, 1000)
 	newOrder := orders.newWork
@@ -67,17 +67,17 @@ func TestLookupsDoNotWaitBehindRetries(t *testing.T) {
 		return Work{Client: Client{1, 1 + index%anonymousAccountCount}, Kind: Lookup, Cost: orderCost / 8}
 	}}
 	if simulate(newRetryingSource(), lookups); lookups.rejectedCount > 0 || lookups.longestWait > maxWait/4 {
-		t.Errorf("%d lookups were refused and one waited %v", lookups.rejectedCount, lookups.longestWait)
+		t.Errorf("%d lookups were rejected and one waited %v", lookups.rejectedCount, lookups.longestWait)
 	}
 }
 
 func TestFewRetriesOfANetworkWithoutCertificatesGoAhead(t *testing.T) {
-	gate, now := NewController(testCPUCount), time.Unix(1e9, 0)
-	gate.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
+	controller, now := NewController(testCPUCount), time.Unix(1e9, 0)
+	controller.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
 	for range 1000 {
-		gate.Submit(&Work{Client: Client{Network: 1}, Cost: 150 * time.Microsecond, Path: "/order"}, ignoringWaiter{}, now)
+		controller.Submit(&Work{Client: Client{Network: 1}, Cost: 150 * time.Microsecond, Path: "/order"}, ignoringWaiter{}, now)
 	}
-	if count := gate.queues[retry].Len(); count == 0 || count > minRetryBacklog {
+	if count := controller.queues[retry].Len(); count == 0 || count > minRetryBacklog {
 		t.Errorf("%d retries went ahead, expected 1 to %d", count, minRetryBacklog)
 	}
 }

@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-// Wait submits work, and blocks until it is admitted or refused: for about 5 s at most.
-func (g *Controller) Wait(work *Work) bool { return g.WaitUnlessCanceled(work, nil) }
+// Wait submits work, and blocks until it is admitted or rejected: for about 5 s at most.
+func (c *Controller) Wait(work *Work) bool { return c.WaitUnlessCanceled(work, nil) }
 
 // WaitUnlessCanceled is Wait, but returns false once canceled is closed. The work then stays in its queue.
-func (g *Controller) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
+func (c *Controller) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
 	waiter := waiterPool.Get().(channelWaiter)
-	verdict := g.Submit(work, waiter, time.Now())
-	isAdmitted := verdict == Admitted
-	if verdict == Queued {
+	result := c.Submit(work, waiter, time.Now())
+	isAdmitted := result == Admitted
+	if result == Queued {
 		select {
 		case isAdmitted = <-waiter:
 		case <-canceled:
@@ -25,25 +25,25 @@ func (g *Controller) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bo
 }
 
 // Run calls Tick until ctx ends, and sleeps while the budget is hardly used. waitForCPU blocks for as long as a request
-// that arrives now would wait to be read. At the end Run refuses all waiters; later work is admitted, and meets a closed server.
-func (g *Controller) Run(ctx context.Context, waitForCPU func()) {
+// that arrives now would wait to be read. At the end Run rejects all waiters; later work is admitted, and meets a closed server.
+func (c *Controller) Run(ctx context.Context, waitForCPU func()) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-		case <-g.wake:
+		case <-c.wake:
 		}
 		for isBusy := true; isBusy && ctx.Err() == nil; {
 			startTime := time.Now()
 			time.Sleep(tickInterval)
 			waitForCPU()
 			now := time.Now()
-			isBusy = g.Tick(now.Sub(startTime)-tickInterval, now)
+			isBusy = c.Tick(now.Sub(startTime)-tickInterval, now)
 		}
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.isStopped = true
-	for _, queue := range g.queues {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isStopped = true
+	for _, queue := range c.queues {
 		queue.RejectBefore(time.Now())
 	}
 }

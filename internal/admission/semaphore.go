@@ -29,7 +29,7 @@ func NewSemaphore(count, queueLength int, timeout time.Duration) *Semaphore {
 	return &Semaphore{queueLength: int64(queueLength), timeout: timeout, freeCount: count, queue: NewQueue()}
 }
 
-// Acquire waits for the turn of client, and reports false if it is refused. After true, call Release once.
+// Acquire waits for the turn of client, and reports false if it is rejected. After true, call Release once.
 func (s *Semaphore) Acquire(client Client, cost int64) bool {
 	s.mutex.Lock()
 	if s.freeCount > 0 {

@@ -77,15 +77,15 @@ func TestQueueGivesEqualCostToNetworksAndThenToAccounts(t *testing.T) {
 }
 
 func TestFullQueueDisplacesTheLargestClient(t *testing.T) {
-	queue, refused := NewQueue(), map[Client]int{}
+	queue, rejected := NewQueue(), map[Client]int{}
 	push := func(client Client) bool {
-		return queue.Push(Item{Client: client, Cost: 1, Size: 1, Waiter: funcWaiter(func(bool) { refused[client]++ })}, 10)
+		return queue.Push(Item{Client: client, Cost: 1, Size: 1, Waiter: funcWaiter(func(bool) { rejected[client]++ })}, 10)
 	}
 	flooding := Client{1, 1}
 	for push(flooding) {
 	}
-	if !push(Client{1, 2}) || !push(Client{2, 0}) || push(flooding) || refused[flooding] != 2 || queue.Len() != 10 {
-		t.Errorf("refused %v with %d items left, expected 2 of the flooding account and 10", refused, queue.Len())
+	if !push(Client{1, 2}) || !push(Client{2, 0}) || push(flooding) || rejected[flooding] != 2 || queue.Len() != 10 {
+		t.Errorf("rejected %v with %d items left, expected 2 of the flooding account and 10", rejected, queue.Len())
 	}
 }
 
@@ -161,22 +161,22 @@ func TestSemaphoreServesAnotherClientFirstAndTimesOut(t *testing.T) {
 
 func TestSlotsLeaveRoomForOtherAccountsAndNetworks(t *testing.T) {
 	slots := NewSlots(8100)
-	fill := func(network, accountCount uint64) (held []Slot) {
+	fill := func(network, accountCount uint64) (acquired []Slot) {
 		for index := range uint64(20_000) {
 			if slot, ok := slots.Acquire(Client{network, index % accountCount}, 1); ok {
-				held = append(held, slot)
+				acquired = append(acquired, slot)
 			}
 		}
-		return held
+		return acquired
 	}
-	held := fill(1, 1)
-	if len(held) != 6400 || slots.HasRoom(Client{1, 0}) || !slots.HasRoom(Client{1, 1}) {
-		t.Errorf("one account holds %d slots, expected 6,400 and room only for others", len(held))
+	acquired := fill(1, 1)
+	if len(acquired) != 6400 || slots.HasRoom(Client{1, 0}) || !slots.HasRoom(Client{1, 1}) {
+		t.Errorf("one account has %d slots, expected 6,400 and room only for others", len(acquired))
 	}
-	if held = append(held, fill(1, 1000)...); len(held) > 7200 || !slots.HasRoom(Client{2, 0}) {
-		t.Errorf("one network holds %d slots, expected at most 7,200 and room for others", len(held))
+	if acquired = append(acquired, fill(1, 1000)...); len(acquired) > 7200 || !slots.HasRoom(Client{2, 0}) {
+		t.Errorf("one network has %d slots, expected at most 7,200 and room for others", len(acquired))
 	}
-	for _, slot := range held {
+	for _, slot := range acquired {
 		slot.Release()
 	}
 	if slots.total.Load() != 0 {

@@ -8,12 +8,12 @@ import (
 const (
 	// counterCount is the size of the tables that are indexed by the hash of a client.
 	counterCount = 1 << 14
-	// A client gets a slot while it holds less than shareFactor times as many as are left for it.
+	// A client gets a slot while it has fewer than shareFactor times as many as are left for it.
 	shareFactor = 8
 )
 
 // Slots bounds a resource that cannot be taken back, such as validations in progress. The more a client
-// holds, the more must be free before it gets another slot: a network alone gets 8/9 of the capacity, an account
+// has, the more must be free before it gets another slot: a network alone gets 8/9 of the capacity, an account
 // alone 8/9 of that, and the last slots go only to small clients. It is safe for concurrent use.
 type Slots struct {
 	capacity           int64

@@ -31,11 +31,11 @@ type socket interface {
 type Connection struct {
 	net.Conn
 	Client admission.Client
-	// HasUnreadInput makes Close discard input first. Set it when a request is refused before its end.
+	// HasUnreadInput makes Close discard input first. Set it when a request is rejected before its end.
 	HasUnreadInput atomic.Bool
 
 	listener     *Listener
-	closed       chan struct{} // closed when tier becomes nil; nil if the listener has no gate
+	closed       chan struct{} // closed when tier becomes nil; nil if the listener has no controller
 	requestCount atomic.Int32
 	idleStart    atomic.Int64 // from readClock; see DeferEviction
 
@@ -74,11 +74,11 @@ func (c *Connection) ContinueRequest(cost time.Duration) error {
 	return c.waitForShare(admission.Client{Network: c.Client.Network, Account: 1}, cost)
 }
 
-// waitForShare also ends when the gate gives up, because a refusal would cost as much as most requests. It ends at
+// waitForShare also ends when the controller gives up, because a rejection would cost as much as most requests. It ends at
 // an eviction, because the memory of the request is no longer charged.
 func (c *Connection) waitForShare(client admission.Client, cost time.Duration) error {
-	if c.listener.gate != nil && c.tier.Load() == c.listener.public && !c.listener.isPreferred(client) {
-		c.listener.gate.WaitUnlessCanceled(&admission.Work{Client: client, Kind: admission.Input, Cost: cost}, c.closed)
+	if c.listener.controller != nil && c.tier.Load() == c.listener.public && !c.listener.isPreferred(client) {
+		c.listener.controller.WaitUnlessCanceled(&admission.Work{Client: client, Kind: admission.Input, Cost: cost}, c.closed)
 	}
 	if c.tier.Load() == nil {
 		return net.ErrClosed
@@ -111,7 +111,7 @@ func (c *Connection) getRank() int64 {
 	return c.idleStart.Load() + busyOffset
 }
 
-// AddMemory changes the bytes that the connection's requests hold. Beyond MaxMemorySize it closes connections of the
+// AddMemory changes the bytes that the connection's requests occupy. Beyond MaxMemorySize it closes connections of the
 // largest holder. It returns net.ErrClosed if this one is closed.
 func (c *Connection) AddMemory(change int) error {
 	var evicted []*Connection
@@ -137,7 +137,7 @@ func (c *Connection) Protect() {
 	}
 }
 
-// moveToTier transfers the holdings of a connection that is in previous. A nil tier holds nothing.
+// moveToTier transfers the holdings of a connection that is in previous. A nil tier contains nothing.
 func (c *Connection) moveToTier(previous, next *tier) {
 	var evicted []*Connection
 	defer func() { evictConnections(evicted...) }()
@@ -161,7 +161,7 @@ func (c *Connection) moveToTier(previous, next *tier) {
 
 // Close implements net.Conn.
 func (c *Connection) Close() error {
-	// Closing with unread input sends a reset, which can destroy the refusal before the client reads it.
+	// Closing with unread input sends a reset, which can destroy the rejection before the client reads it.
 	if deadline := time.Now().Add(discardTimeout); c.HasUnreadInput.Swap(false) && c.SetReadDeadline(deadline) == nil {
 		if _, err := io.CopyN(io.Discard, c.Conn, maxDiscardedBytes); err == nil {
 			time.Sleep(time.Until(deadline))
@@ -189,7 +189,7 @@ func (c *Connection) Reset() {
 	_ = c.Abort()
 }
 
-// BlockNetwork charges the connection to its network as if Accept had refused it; see Listener.DropRejectedNetworks.
+// BlockNetwork charges the connection to its network as if Accept had rejected it; see Listener.DropRejectedNetworks.
 func (c *Connection) BlockNetwork() {
 	if filter := c.listener.filter; filter != nil {
 		filter.chargeRejection(GetAddress(c), time.Now())

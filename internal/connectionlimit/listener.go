@@ -30,7 +30,7 @@ const (
 	closingDivisor     = 32
 	maxProtectedCount  = 512
 	evictionRetryDelay = 20 * time.Millisecond
-	// After a search that found no room for a large holder, such holders are refused without one for searchInterval.
+	// After a search that found no room for a large holder, such holders are rejected without one for searchInterval.
 	searchInterval = time.Millisecond
 )
 
@@ -39,7 +39,7 @@ var processStartTime = time.Now()
 // readClock returns monotonic nanoseconds. On a wall clock that stepped back, no connection would be idle until it caught up.
 func readClock() int64 { return int64(time.Since(processStartTime)) }
 
-// tier holds the pools of a set of connections that compete only with each other.
+// tier contains the pools of a set of connections that compete only with each other.
 type tier struct{ connections, memory *admission.Pool[*Connection] }
 
 func newTier(capacity int) *tier {
@@ -53,8 +53,8 @@ func newPool(capacity, smallSize int64) *admission.Pool[*Connection] {
 // Listener is a net.Listener whose connections have the type *Connection.
 type Listener struct {
 	net.Listener
-	gate   *admission.Controller // may be nil
-	filter *synFilter            // may be nil
+	controller *admission.Controller // may be nil
+	filter     *synFilter            // may be nil
 	// protectedNetworks has the key Client.Network of each connection that was protected.
 	protectedNetworks sync.Map
 	isPreemptive      bool
@@ -79,17 +79,17 @@ func NewListener(inner net.Listener, capacity int) *Listener {
 
 // NewPreemptiveListener is NewListener for a server of large responses that are cheap to request again. At the limit
 // a new connection evicts even a busy one of an equal holder, so that a client can send the request that earns it
-// Protect. gate, if not nil, serves Connection.AdmitRequest.
-func NewPreemptiveListener(inner net.Listener, capacity int, gate *admission.Controller) *Listener {
+// Protect. controller, if not nil, serves Connection.AdmitRequest.
+func NewPreemptiveListener(inner net.Listener, capacity int, controller *admission.Controller) *Listener {
 	listener := NewListener(inner, capacity)
-	listener.isPreemptive, listener.gate = true, gate
+	listener.isPreemptive, listener.controller = true, controller
 	return listener
 }
 
 // SetMemorySize replaces MaxMemorySize for the connections that are not protected. Call it before Accept.
 func (l *Listener) SetMemorySize(size int64) { l.public.memory = newPool(size, smallMemorySize) }
 
-// DropRejectedNetworks makes the kernel ignore the connection attempts of a network for a moment after Accept has refused
+// DropRejectedNetworks makes the kernel ignore the connection attempts of a network for a moment after Accept has rejected
 // one. tcp is the listener that the inner one wraps. Behind the PROXY protocol, which hides networks from the kernel,
 // it has no effect. Call it before Accept.
 func (l *Listener) DropRejectedNetworks(tcp net.Listener) {
@@ -122,7 +122,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 }
 
-// mayPreempt reports whether client holds few connections, or may share its address with one that earns Protect: on
+// mayPreempt reports whether client has few connections, or may share its address with one that earns Protect: on
 // this machine, or behind a proxy that hides addresses.
 func (l *Listener) mayPreempt(client admission.Client) bool {
 	_, wasProtected := l.protectedNetworks.Load(client.Network)
@@ -130,14 +130,14 @@ func (l *Listener) mayPreempt(client admission.Client) bool {
 	return wasProtected || isLocal || l.public.connections.GetUsage(client).OwnSize <= smallConnectionCount
 }
 
-// isPreferred reports whether client has earned Protect before, and holds too few connections to be a proxy for the public. Its turn
+// isPreferred reports whether client has earned Protect before, and has too few connections to be a proxy for the public. Its turn
 // would otherwise come once in each round of thousands of addresses.
 func (l *Listener) isPreferred(client admission.Client) bool {
 	_, wasProtected := l.protectedNetworks.Load(client.Network)
 	return wasProtected && l.public.connections.GetUsage(client).OwnSize <= 2*smallConnectionCount
 }
 
-// waitWhileEvenlyFull waits for an idle connection while the listener is full and every address holds few. Meanwhile
+// waitWhileEvenlyFull waits for an idle connection while the listener is full and every address has few. Meanwhile
 // new connections wait in the kernel's backlog, and cost no CPU.
 func (l *Listener) waitWhileEvenlyFull() {
 	for !l.closed.Load() {
@@ -153,7 +153,7 @@ func (l *Listener) waitWhileEvenlyFull() {
 	}
 }
 
-// makeRoom reports whether a connection of client fits, after an eviction if necessary. A large holder is refused
+// makeRoom reports whether a connection of client fits, after an eviction if necessary. A large holder is rejected
 // instead of delayed, because its connections would fill the backlog ahead of all others.
 func (l *Listener) makeRoom(client admission.Client) bool {
 	usage := l.public.connections.GetUsage(client)
@@ -176,7 +176,7 @@ func (l *Listener) makeRoom(client admission.Client) bool {
 
 func (l *Listener) addConnection(accepted net.Conn, client admission.Client) *Connection {
 	added := &Connection{Conn: accepted, Client: client, listener: l}
-	if l.gate != nil {
+	if l.controller != nil {
 		added.closed = make(chan struct{})
 	}
 	added.idleStart.Store(l.now.Load())

@@ -20,7 +20,7 @@ func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
 	const capacity, statusLine = 2, "HTTP/1.1 200 OK\r\n"
 	started, release := make(chan struct{}), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/hold" {
+		if request.URL.Path == "/block" {
 			close(started)
 			<-release
 		}
@@ -37,7 +37,7 @@ func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
 		return bufio.NewReader(conn)
 	}
 
-	active := send("GET /hold HTTP/1.1\r\nHost: a\r\n\r\n")
+	active := send("GET /block HTTP/1.1\r\nHost: a\r\n\r\n")
 	<-started
 	idle := send("")
 	if line, err := send("GET / HTTP/1.1\r\nHost: a\r\n\r\n").ReadString('\n'); line != statusLine {
@@ -51,7 +51,7 @@ func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
 	}
 	close(release)
 	if line, err := active.ReadString('\n'); line != statusLine {
-		t.Errorf("held request: %q, error %v", line, err)
+		t.Errorf("blocked request: %q, error %v", line, err)
 	}
 }
 
@@ -124,9 +124,9 @@ func TestLargestConsumerLosesBusyConnectionsAndGetsNoMore(t *testing.T) {
 	const capacity = 40
 	listener := NewListener(listenOnLoopback(t), capacity)
 	largest := acceptBusy(t, listener, "127.0.0.2", capacity)
-	refused := dialFrom(t, listener, "127.0.0.2", nil)
+	rejected := dialFrom(t, listener, "127.0.0.2", nil)
 	other := acceptBusy(t, listener, "127.0.0.3", 10)
-	if _, err := refused.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+	if _, err := rejected.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("reading a further connection of the largest holder returned %v, expected EOF", err)
 	}
 	requireOpenCount(t, largest, capacity-10)
@@ -173,8 +173,8 @@ func TestLargestConsumerOfMemoryIsEvictedUnlessProtected(t *testing.T) {
 }
 
 func TestAddressOfAProtectedConnectionDoesNotWaitForTheAdmissionController(t *testing.T) {
-	gate := admission.NewController(1) // Without ticks, it resumes no waiter.
-	listener := NewPreemptiveListener(listenOnLoopback(t), 100, gate)
+	controller := admission.NewController(1) // Without ticks, it resumes no waiter.
+	listener := NewPreemptiveListener(listenOnLoopback(t), 100, controller)
 	uploader, other := acceptBusy(t, listener, "127.0.0.2", 2), acceptBusy(t, listener, "127.0.0.3", 1)[0]
 	uploader[0].Protect()
 	testutil.RequireNoError(t, other.AdmitRequest(time.Hour))
@@ -185,12 +185,12 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheAdmissionController(t *te
 	}
 	select {
 	case err := <-admitted:
-		t.Fatalf("AdmitRequest of another address returned %v, expected it to wait for the gate", err)
+		t.Fatalf("AdmitRequest of another address returned %v, expected it to wait for the controller", err)
 	case <-time.After(100 * time.Millisecond):
 	}
 	other.Close()
 	testutil.WaitUntil(t, time.Minute, func() error {
-		gate.Tick(0, time.Now().Add(time.Minute))
+		controller.Tick(0, time.Now().Add(time.Minute))
 		select {
 		case err := <-admitted:
 			if !errors.Is(err, net.ErrClosed) {
@@ -204,15 +204,15 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheAdmissionController(t *te
 }
 
 func TestEvictionEndsTheWaitForTheAdmissionController(t *testing.T) {
-	gate := admission.NewController(1) // Without ticks, it resumes no waiter.
-	gate.Wait(&admission.Work{Cost: time.Hour})
-	listener := NewPreemptiveListener(listenOnLoopback(t), 100, gate)
+	controller := admission.NewController(1) // Without ticks, it resumes no waiter.
+	controller.Wait(&admission.Work{Cost: time.Hour})
+	listener := NewPreemptiveListener(listenOnLoopback(t), 100, controller)
 	_, accepted := acceptPair(t, listener)
 	result := make(chan error, 1)
 	go func() { result <- accepted.ContinueRequest(time.Second) }()
 	select {
 	case err := <-result:
-		t.Fatalf("ContinueRequest returned %v, expected it to wait for the gate", err)
+		t.Fatalf("ContinueRequest returned %v, expected it to wait for the controller", err)
 	case <-time.After(50 * time.Millisecond):
 	}
 	_ = accepted.AddMemory(MaxMemorySize + 1)
@@ -226,16 +226,16 @@ func TestEvictionEndsTheWaitForTheAdmissionController(t *testing.T) {
 	}
 }
 
-// Otherwise the public would be exempt from the gate behind a proxy that hides addresses. A mirror has listen.uploads for that case.
+// Otherwise the public would be exempt from the controller behind a proxy that hides addresses. A mirror has listen.uploads for that case.
 func TestProtectedAddressIsPreferredOnlyWithFewConnections(t *testing.T) {
 	listener := NewPreemptiveListener(listenOnLoopback(t), 100, admission.NewController(1))
 	uploader := acceptBusy(t, listener, "127.0.0.2", 1)[0]
 	uploader.Protect()
 	if !listener.isPreferred(uploader.Client) {
-		t.Fatal("a new connection of the CA waits for the gate")
+		t.Fatal("a new connection of the CA waits for the controller")
 	}
 	acceptBusy(t, listener, "127.0.0.2", 50)
 	if listener.isPreferred(uploader.Client) {
-		t.Fatal("an address with 50 public connections is exempt from the gate")
+		t.Fatal("an address with 50 public connections is exempt from the controller")
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// Each refused connection blocks its network for blockTimePerRejection times the number of blocked networks, which
-	// keeps the refusals of all of them near 1,000 per second.
+	// Each rejected connection blocks its network for blockTimePerRejection times the number of blocked networks, which
+	// keeps the rejections of all of them near 1,000 per second.
 	blockTimePerRejection, maxBlockTime = time.Millisecond, 2 * time.Second
 	// maxBlockedCount keeps the program within the default net.core.optmem_max of older kernels, 20 KiB.
 	maxBlockedCount = 128
@@ -24,7 +24,7 @@ const (
 	filterInterval = 20 * time.Millisecond
 )
 
-// synFilter makes the kernel drop the connection attempts of networks that were just refused. A client whose connection is
+// synFilter makes the kernel drop the connection attempts of networks that were just rejected. A client whose connection is
 // closed opens another at once, whereas its TCP repeats a dropped attempt after a second, at no cost to this process
 // (journal/connection-shares.md). It is safe for concurrent use.
 type synFilter struct {

@@ -32,7 +32,7 @@ func TestFilterDropsOnlyConnectionAttemptsOfListedNetworks(t *testing.T) {
 		t.Run(source, func(t *testing.T) {
 			listener, err := exclusive.Listen(net.JoinHostPort(source, "0"))
 			if err != nil {
-				t.Skipf("the machine lacks this loopback address: %v", err)
+				t.Skipf("the machine does not have this loopback address: %v", err)
 			}
 			defer listener.Close()
 			block := func(address string) {
@@ -70,7 +70,7 @@ func TestRejectedNetworkIsBlockedUntilItsRejectionsArePaid(t *testing.T) {
 	acceptBusy(t, listener, source, capacity)
 	accepted := make(chan net.Conn, 1)
 	go func() {
-		conn, _ := listener.Accept() // It refuses all connections of source meanwhile.
+		conn, _ := listener.Accept() // It rejects all connections of source meanwhile.
 		accepted <- conn
 	}()
 	testutil.WaitUntil(t, time.Minute, func() error {

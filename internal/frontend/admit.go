@@ -24,7 +24,7 @@ const (
 const (
 	// usualBodySize is the unit in which the memory of a request counts.
 	usualBodySize = 8 << 10
-	// requestSlotsPerCPU and maxRequestSlots bound the requests in progress. Held responses make up most of them.
+	// requestSlotsPerCPU and maxRequestSlots bound the requests in progress. Delayed responses make up most of them.
 	requestSlotsPerCPU, maxRequestSlots = 8192, 100_000
 	// creditLifetime is the age up to which an order's steps have credit.
 	creditLifetime = 10 * time.Minute
@@ -34,20 +34,20 @@ const (
 type class uint8
 
 const (
-	// classStatic costs no more than a refusal unless it is signed, so only its connection pays for it.
+	// classStatic costs no more than a rejection unless it is signed, so only its connection pays for it.
 	classStatic class = iota + 1
 	classNewOrder
 	classOrderStep
 	classAuthorizationStep
 	classRevocation
 	classLookup
-	classLandmark // is postponed instead of refused
+	classLandmark // is postponed instead of rejected
 )
 
-// Controller returns the gate at which the frontend's connections pay for handshakes and input.
+// Controller returns the controller at which the frontend's connections pay for handshakes and input.
 func (f *Frontend) Controller() *admission.Controller { return f.controller }
 
-// describeWork sets the admission.Work of c. It precedes the signature check, so that a refusal is cheap. message is nil in a GET request.
+// describeWork sets the admission.Work of c. It precedes the signature check, so that a rejection is cheap. message is nil in a GET request.
 func (f *Frontend) describeWork(c *requestContext, requestClass class, message *jws.Message) {
 	work := &c.ctx.Work
 	*work = admission.Work{Client: admission.IdentifyAddress(c.Address), Cost: requestCost, Size: int64(1 + len(c.Body)/usualBodySize), Path: c.Path}

@@ -18,7 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/sigverify"
 )
 
-// redeemTimeout bounds the wait for the frontend that issued a nonce. A client answers badNonce
+// redeemTimeout bounds the wait for the frontend that issued a nonce. A client handles badNonce
 // by repeating the request with a nonce from this frontend.
 const redeemTimeout = time.Second
 

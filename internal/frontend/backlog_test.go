@@ -23,8 +23,8 @@ import (
 )
 
 // startBacklogFrontend returns a frontend with a shard for each of backlogs, and a function that posts a signed request to it. Every
-// order is processing, unless the frontend asks the shard to hold its reply. A stall ends once the frontend holds one more poll than heldCount.
-func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Backlog) (*Frontend, func(path, payload string) *httpsserver.Response) {
+// order is processing, unless the frontend asks the shard to delay its reply. A stall ends once the frontend delays one more poll than delayedCount.
+func startBacklogFrontend(t *testing.T, delayedCount int64, backlogs ...shardapi.Backlog) (*Frontend, func(path, payload string) *httpsserver.Response) {
 	key := generateKey()
 	var started atomic.Pointer[Frontend]
 	var shards []rpc.Caller
@@ -32,7 +32,7 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 		mux := rpc.NewMux()
 		respondWith(mux, shardapi.GetAccount, func(r *shardapi.AccountRequest) shardapi.AccountReply {
 			backlog := backlog
-			if frontend := started.Load(); frontend != nil && frontend.orderHandler.polls.heldPollCount.Load() > heldCount {
+			if frontend := started.Load(); frontend != nil && frontend.orderHandler.polls.delayedPollCount.Load() > delayedCount {
 				backlog.StallTime = 0
 			}
 			return shardapi.AccountReply{Account: &shardapi.Account{ID: r.ID, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))}, Backlogs: []shardapi.Backlog{backlog}}
@@ -58,7 +58,7 @@ func startBacklogFrontend(t *testing.T, heldCount int64, backlogs ...shardapi.Ba
 		}
 		return nil
 	})
-	frontend.orderHandler.polls.heldPollCount.Store(heldCount)
+	frontend.orderHandler.polls.delayedPollCount.Store(delayedCount)
 	started.Store(frontend)
 	client := &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}}
 	account := testutil.Must(acmeclient.NewAccount(key))
@@ -83,7 +83,7 @@ func decodeOrderStatus(t *testing.T, response *httpsserver.Response) acme.Status
 
 func newOrderPath() string { return pathOrder + "/" + shardapi.NewOrderID(0, time.Now()).String() }
 
-// manyPolls exceeds the polls that any frontend holds.
+// manyPolls exceeds the polls that any frontend delays.
 const manyPolls = 1 << 30
 
 func TestPostponedPollsAreSpreadOverAPeriodThatGrowsWithTheStall(t *testing.T) {
@@ -96,7 +96,7 @@ func TestPostponedPollsAreSpreadOverAPeriodThatGrowsWithTheStall(t *testing.T) {
 			response := post(newOrderPath(), "")
 			status, seconds := decodeOrderStatus(t, response), response.RetryAfterSeconds
 			if status != acme.StatusProcessing || seconds < 1 || seconds > period {
-				t.Fatalf("after a stall of %v the order is %s with Retry-After %d, expected no hold and 1 to %d", stallTime, status, seconds, period)
+				t.Fatalf("after a stall of %v the order is %s with Retry-After %d, expected no delay and 1 to %d", stallTime, status, seconds, period)
 			}
 			counts[seconds-1]++
 		}
@@ -108,10 +108,10 @@ func TestPostponedPollsAreSpreadOverAPeriodThatGrowsWithTheStall(t *testing.T) {
 
 func TestOrderEndsWithTheStallWhileFewPollsAreDelayed(t *testing.T) {
 	t.Parallel()
-	for stallTime, heldCount := range map[time.Duration]int64{3 * time.Second: manyPolls, 12 * time.Second: 2000, time.Hour: 200} {
-		_, post := startBacklogFrontend(t, heldCount, shardapi.Backlog{StallTime: stallTime})
+	for stallTime, delayedCount := range map[time.Duration]int64{3 * time.Second: manyPolls, 12 * time.Second: 2000, time.Hour: 200} {
+		_, post := startBacklogFrontend(t, delayedCount, shardapi.Backlog{StallTime: stallTime})
 		if status := decodeOrderStatus(t, post(newOrderPath(), "")); status != acme.StatusValid {
-			t.Errorf("after a stall of %v with %d held polls the order is %s, expected a hold until it is valid", stallTime, heldCount, status)
+			t.Errorf("after a stall of %v with %d delayed polls the order is %s, expected a delay until it is valid", stallTime, delayedCount, status)
 		}
 	}
 }
@@ -119,7 +119,7 @@ func TestOrderEndsWithTheStallWhileFewPollsAreDelayed(t *testing.T) {
 func TestPollIsDelayedWithoutTheShardWhileItsBacklogStalls(t *testing.T) {
 	t.Parallel()
 	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
-	frontend.orderHandler.polls.heldPollCount.Store(0) // The stall does not end.
+	frontend.orderHandler.polls.delayedPollCount.Store(0) // The stall does not end.
 	startTime, response := time.Now(), post(newOrderPath(), "")
 	if status := decodeOrderStatus(t, response); status != acme.StatusProcessing || response.RetryAfterSeconds != 1 || time.Since(startTime) < call.LongPollTimeout {
 		t.Errorf("after %v the order is %s with Retry-After %d, expected processing and 1 after %v", time.Since(startTime), status, response.RetryAfterSeconds, call.LongPollTimeout)
@@ -137,7 +137,7 @@ func TestPollIsDelayedBeforeItsRetryAfter(t *testing.T) {
 	}
 	frontend.orderHandler.polls.schedule.setDueTime(id, time.Now().Add(time.Minute)) // The delay may have been a second.
 	if status := decodeOrderStatus(t, post(path, "")); status != acme.StatusValid {
-		t.Errorf("at an early poll the order is %s, expected a hold until it is valid", status)
+		t.Errorf("at an early poll the order is %s, expected a delay until it is valid", status)
 	}
 }
 

@@ -27,7 +27,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// newFakeLog returns a reader and sequencer that answer only requests for blocked keys.
+// newFakeLog returns a reader and sequencer that serve only requests for blocked keys.
 // The reader lists delayedKeys only for a request that names their event.
 func newFakeLog(delayedKeys ...mtc.Hash) rpc.Caller {
 	mux := rpc.NewMux()

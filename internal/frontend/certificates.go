@@ -101,7 +101,7 @@ func (h *certificateHandler) writeStandalone(c *requestContext, certificate *cer
 
 // serveLandmarkCertificate returns the landmark-relative certificate, or 202 before its landmark
 // exists. The download must not delay standalone certificates (draft-ietf-plants-merkle-tree-certs-09,
-// Section 9.1), so an overloaded frontend also answers 202, and calls no shard or reader.
+// Section 9.1), so an overloaded frontend also responds with 202, and calls no shard or reader.
 func (h *certificateHandler) serveLandmarkCertificate(c *requestContext) error {
 	slot, ok := h.landmarkSlots.Acquire(c.ctx.Work.Client, 1)
 	if ok {

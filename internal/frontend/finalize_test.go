@@ -227,7 +227,7 @@ func TestCAACheckOverlapsTheKeyCheckButStoresNothingBeforeIt(t *testing.T) {
 	node.waitForOrder(order, acme.StatusValid)
 }
 
-func TestRepeatingARefusedCSRCausesNoFurtherCAACheck(t *testing.T) {
+func TestRepeatingARejectedCSRCausesNoFurtherCAACheck(t *testing.T) {
 	node, _ := startNodes(t, 1)
 	key := generateKey()
 	owner := node.registerAccount(key)
@@ -238,7 +238,7 @@ func TestRepeatingARefusedCSRCausesNoFurtherCAACheck(t *testing.T) {
 		checkProblem(t, node.finalize(owner, order, key), acme.BadCSR)
 	}
 	if checkCount.Load() > 1 {
-		t.Errorf("10 refused requests have caused %d CAA checks, expected at most 1", checkCount.Load())
+		t.Errorf("10 rejected requests have caused %d CAA checks, expected at most 1", checkCount.Load())
 	}
 }
 

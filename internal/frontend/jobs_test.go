@@ -40,8 +40,8 @@ func TestHangingSitesDelayOnlyTheirOwnOrders(t *testing.T) {
 	hanging := newTestAccount(t)
 	validator := hangingValidator{started: make(chan struct{}), release: make(chan struct{})}
 	hanging.frontend.setValidator(validator)
-	var held sync.WaitGroup
-	defer held.Wait()
+	var blocked sync.WaitGroup
+	defer blocked.Wait()
 	defer close(validator.release)
 	newOrderPath := func() string { return "/" + shardapi.NewOrderID(0, time.Now()).String() }
 	check := func(subject string, response *httpsserver.Response, status int, text string) {
@@ -53,7 +53,7 @@ func TestHangingSitesDelayOnlyTheirOwnOrders(t *testing.T) {
 
 	for isFull := false; !isFull; {
 		responses := make(chan *httpsserver.Response, 1)
-		held.Go(func() { responses <- hanging.post(t, pathChallenge+newOrderPath()+"/0/http-01", "{}") })
+		blocked.Go(func() { responses <- hanging.post(t, pathChallenge+newOrderPath()+"/0/http-01", "{}") })
 		select {
 		case <-validator.started:
 		case response := <-responses:

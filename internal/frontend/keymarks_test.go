@@ -67,7 +67,7 @@ func (n *testNode) prepareRenewal() (*acmeclient.Account, *acmeclient.Order) {
 }
 
 func TestFinalizationDoesNotNeedTheShardOfItsKey(t *testing.T) {
-	for name, dead := range map[string]rpc.Caller{"refusing": unavailableCaller{}, "silent": unresponsiveCaller{}} {
+	for name, dead := range map[string]rpc.Caller{"unavailable": unavailableCaller{}, "unresponsive": unresponsiveCaller{}} {
 		t.Run(name, func(t *testing.T) {
 			node, _ := startNodes(t, 3)
 			owner, order := node.prepareRenewal()

@@ -14,7 +14,7 @@ import (
 type metrics struct {
 	requests        *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
-	// series holds the resolved metrics of each seriesKey, because a lookup by labels is slow.
+	// series contains the resolved metrics of each seriesKey, because a lookup by labels is slow.
 	series sync.Map
 }
 
@@ -36,7 +36,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "mtca_frontend_requests_total", Help: "ACME requests by endpoint and HTTP status.",
 		}, []string{"endpoint", "status"}),
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "mtca_frontend_request_duration_seconds", Help: "Time from request to response, holds included.", Buckets: buckets,
+			Name: "mtca_frontend_request_duration_seconds", Help: "Time from request to response, long polls included.", Buckets: buckets,
 		}, []string{"endpoint"}),
 	}
 }

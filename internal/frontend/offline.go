@@ -14,7 +14,7 @@ func SelectAccountShard(thumbprint shardapi.Thumbprint, shardCount int) uint16 {
 	return accounts.SelectShard(thumbprint, shardCount)
 }
 
-// ResourceURLs holds the URLs of an account and of one of its valid orders.
+// ResourceURLs contains the URLs of an account and of one of its valid orders.
 type ResourceURLs struct{ Account, OrderList, Order, Certificate, LandmarkCertificate string }
 
 // FormatResourceURLs returns the URLs of the CA whose ACME directory is at directoryURL.

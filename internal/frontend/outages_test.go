@@ -99,7 +99,7 @@ func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	kept := node.findName("z", 0)
 	old := node.obtain(owner, kept)
-	mux := rpc.NewMux() // The shard answers only probes, so it never counts as down.
+	mux := rpc.NewMux() // The shard responds only to probes, so it never counts as down.
 	respondWith(mux, shardapi.GetAccount, func(*shardapi.AccountRequest) (reply shardapi.AccountReply) { return reply })
 	node.setSecondShard(rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
 	checkProblem(t, node.postOrder(owner, newReplacement(old, node.findName("a", 1), kept)), acme.ServerInternal)

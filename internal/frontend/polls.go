@@ -17,11 +17,11 @@ import (
 // While the sequencer or the mirrors are unavailable, orders are still validated and finalized, and their entries wait in
 // the backlog of their shard (journal/work-during-an-outage.md). Each probe of a shard reports for how long that backlog has stalled:
 //
-//   - A finalization is held for call.LongPollTimeout in any case, so an order that arrives after the stall is never postponed.
-//   - Polls are held too, and their orders end with the stall, unless the frontend holds more than it can afford.
+//   - A finalization is delayed for call.LongPollTimeout in any case, so an order that arrives after the stall is never postponed.
+//   - Polls are delayed too, and their orders end with the stall, unless the frontend delays more than it can afford.
 //   - Further orders are postponed: each has one poll in a period that grows with the stall. That poll gets its response at once,
 //     and the client then occupies nothing but an idle connection.
-//   - A poll that comes earlier is held, which is the only way to slow down a client that ignores Retry-After, such as certbot.
+//   - A poll that comes earlier is delayed, which is the only way to slow down a client that ignores Retry-After, such as certbot.
 //   - Once the backlog of every shard is full, newOrder is rejected before its signature is checked.
 
 const (
@@ -36,8 +36,8 @@ const (
 // pollPolicy applies from a stall of minStallTime.
 type pollPolicy struct {
 	minStallTime time.Duration
-	// heldPerCPU bounds the held polls. Each costs a request every 5.5 s, and all of them download together after the stall.
-	heldPerCPU int64
+	// delayedPerCPU bounds the delayed polls. Each costs a request every 5.5 s, and all of them download together after the stall.
+	delayedPerCPU int64
 	// periodSeconds spreads the other downloads, so that they need about the CPU time that peak load leaves. Each period
 	// divides the next, so a change keeps the polls even.
 	periodSeconds int64
@@ -46,7 +46,7 @@ type pollPolicy struct {
 // pollPolicies is sorted by descending minStallTime.
 var pollPolicies = [...]pollPolicy{{20 * time.Second, 256, 24}, {14 * time.Second, 256, 12}, {minPostponingStall, 2048, 6}}
 
-// pollSchedule holds the times from which the polls of postponed orders are due. It is direct-mapped by the random part of the
+// pollSchedule contains the times from which the polls of postponed orders are due. It is direct-mapped by the random part of the
 // order ID. An entry has 32 further bits of the ID, and the time in Unix seconds. A poll without an entry counts as due.
 type pollSchedule [pollScheduleSize]atomic.Uint64
 
@@ -72,15 +72,15 @@ type pollScheduler struct {
 	service  *orders.Service
 	cpuCount int64
 	schedule pollSchedule
-	// heldPollCount is the number of polls in orders.Service.WaitForResult.
-	heldPollCount atomic.Int64
+	// delayedPollCount is the number of polls in orders.Service.WaitForResult.
+	delayedPollCount atomic.Int64
 }
 
-// selectPollPeriod returns the seconds between two polls of the order of state, or 0 if its polls are held.
+// selectPollPeriod returns the seconds between two polls of the order of state, or 0 if its polls are delayed.
 func (p *pollScheduler) selectPollPeriod(state *shardapi.OrderState) int64 {
 	stallTime := p.view.GetStallTime(state)
 	index := slices.IndexFunc(pollPolicies[:], func(policy pollPolicy) bool { return stallTime >= policy.minStallTime })
-	if index < 0 || p.heldPollCount.Load() < pollPolicies[index].heldPerCPU*p.cpuCount {
+	if index < 0 || p.delayedPollCount.Load() < pollPolicies[index].delayedPerCPU*p.cpuCount {
 		return 0
 	}
 	return pollPolicies[index].periodSeconds
@@ -91,8 +91,8 @@ func (p *pollScheduler) waitInPoll(c *requestContext, state *shardapi.OrderState
 	if p.selectPollPeriod(state) > 0 && p.schedule.isDue(state.Order.ID, time.Now()) {
 		return state
 	}
-	p.heldPollCount.Add(1)
-	defer p.heldPollCount.Add(-1)
+	p.delayedPollCount.Add(1)
+	defer p.delayedPollCount.Add(-1)
 	state, isValidating := p.service.WaitForResult(&c.ctx, c.account, state)
 	if isValidating {
 		c.response.RetryAfterSeconds = 1

@@ -260,8 +260,8 @@ func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	order := node.prepareOrder(owner, names...)
 	interrupted := node.view.Limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, owner.URL, shardapi.ExemptionNone, false)
-	if refusal := testutil.Must(interrupted.ApplyRemote(shardapi.ExemptionNone, call.ResponseTimeout)); refusal != nil {
-		t.Fatalf("the first attempt was rejected by %s", refusal.Kind)
+	if rejection := testutil.Must(interrupted.ApplyRemote(shardapi.ExemptionNone, call.ResponseTimeout)); rejection != nil {
+		t.Fatalf("the first attempt was rejected by %s", rejection.Kind)
 	}
 	node.complete(owner, order)
 }

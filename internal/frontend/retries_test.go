@@ -120,7 +120,7 @@ func TestPollReportsTheStateOfRetries(t *testing.T) {
 			t.Errorf("the response that starts the challenge has an error: %s", body)
 		}
 		if body := subscriber.checkResponse(t, path, "", `"processing"`); !strings.Contains(body, string(acme.Connection)) {
-			t.Errorf("the poll lacks the error of the last attempt: %s", body)
+			t.Errorf("the poll is missing the error of the last attempt: %s", body)
 		}
 	})
 }
@@ -154,7 +154,7 @@ func TestDelayedPollSeesTheResultOfAnotherFrontend(t *testing.T) {
 	}
 }
 
-// Each broken site has another client, so that no share limits them. One starts each second, and would hold its slot for 17 s.
+// Each broken site has another client, so that no share limits them. One starts each second, and would occupy its slot for 17 s.
 func TestBrokenSitesOfManyClientsDelayNoHealthySite(t *testing.T) {
 	runWithRetries(t, func(t *testing.T, subscriber *testAccount, _ *validationShard) {
 		var clients sync.WaitGroup

@@ -168,7 +168,7 @@ func (f *Frontend) dispatch(c *requestContext, target endpoint) (err error) {
 	return nil
 }
 
-// rejectOverloaded allocates nothing, because an overloaded frontend refuses most requests.
+// rejectOverloaded allocates nothing, because an overloaded frontend rejects most requests.
 func (f *Frontend) rejectOverloaded(c *requestContext, requestClass class) {
 	if requestClass == classLandmark {
 		c.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
@@ -190,7 +190,7 @@ func (f *Frontend) writeError(c *requestContext, err error) {
 	if problem.Status == http.StatusInternalServerError {
 		f.config.Logger.Error("request failed", "path", c.Path, "error", err)
 	} else {
-		f.config.Logger.Debug("request refused", "path", c.Path, "error", err)
+		f.config.Logger.Debug("request rejected", "path", c.Path, "error", err)
 	}
 	c.response.Status, c.response.ContentType = problem.Status, acme.MediaTypeProblem
 	c.response.RetryAfterSeconds = problem.RetryAfterSeconds

@@ -14,6 +14,6 @@ func TestNothingIsIssuedAfterTheCACertificateExpires(t *testing.T) {
 	order := node.prepareOrder(owner, "a.test")
 	node.getFirstIssuer().Expiry = time.Now().Add(-time.Second)
 	if err := node.finalize(owner, order, generateKey()); !strings.Contains(fmt.Sprint(err), "the CA certificate has expired") {
-		t.Errorf("the finalization ended with %v, expected a refusal", err)
+		t.Errorf("the finalization ended with %v, expected a rejection", err)
 	}
 }

@@ -42,7 +42,7 @@ func (u urlSet) parseAccount(url string) (shardapi.AccountID, bool) {
 	return id, hasBase && hasPath && ok
 }
 
-// urlBuffer holds a usual URL, so that only the result is allocated.
+// urlBuffer fits a usual URL, so that only the result is allocated.
 type urlBuffer [160]byte
 
 func (u urlSet) appendOrder(url []byte, path string, id shardapi.OrderID) []byte {

@@ -20,7 +20,7 @@ type connection struct {
 	mutex      sync.Mutex
 	descriptor int
 	id         int32
-	// subscription holds the events that the loop reports. It is empty until the first wait, which many connections never reach.
+	// subscription contains the events that the loop reports. It is empty until the first wait, which many connections never reach.
 	subscription uint32
 	lastSlot     int64 // belongs to the loop's loadMeter
 

@@ -12,7 +12,7 @@ import (
 // datagramCount is the number of datagrams that one system call transfers.
 const datagramCount = 32
 
-// datagramBatch holds the arguments of sendmmsg and recvmmsg. No connection keeps one while it waits for input.
+// datagramBatch contains the arguments of sendmmsg and recvmmsg. No connection keeps one while it waits for input.
 type datagramBatch struct {
 	headers [datagramCount]struct {
 		unix.Msghdr

@@ -94,7 +94,7 @@ func TestListenerCanDelayAcknowledgements(t *testing.T) {
 		time.Sleep(300 * time.Millisecond) // The longest delay of an acknowledgement is 200 ms.
 		testutil.Must(conn.Write([]byte("response")))
 		if actual := isDelaying(conn); actual != expected {
-			t.Errorf("after a held response the connection delays acknowledgements: %v, expected %v", actual, expected)
+			t.Errorf("after a delayed response the connection delays acknowledgements: %v, expected %v", actual, expected)
 		}
 	}
 }

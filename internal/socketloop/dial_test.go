@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// bindLoopback returns a TCP socket that holds a loopback port but does not listen yet.
+// bindLoopback returns a TCP socket that reserves a loopback port but does not listen yet.
 func bindLoopback(t *testing.T) (descriptor int, address netip.AddrPort) {
 	t.Helper()
 	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)

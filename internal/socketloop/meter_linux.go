@@ -6,7 +6,7 @@ const (
 	// A connection counts once per slot, so a few clients that wait for each response never cause a delay.
 	slotDuration = 10 * time.Millisecond
 	meterWindow  = 100 * time.Millisecond
-	// minBusyRate is the number of events per second from which a tick holds enough of them to save CPU time.
+	// minBusyRate is the number of events per second from which a tick contains enough of them to save CPU time.
 	minBusyRate = 1500
 )
 

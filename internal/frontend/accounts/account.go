@@ -30,7 +30,7 @@ type Account struct {
 	EncodedThumbprint string // base64url, as in a key authorization
 }
 
-// CheckStatus refuses an account that is deactivated, is suspended or has a blocked key.
+// CheckStatus rejects an account that is deactivated, is suspended or has a blocked key.
 func (a *Account) CheckStatus(blockedKeys *blockedkeys.Set) error {
 	switch {
 	case a.Deactivated:

@@ -80,7 +80,7 @@ func (s *Set) follow(ca *cluster.Issuer, list *followedList) {
 	}
 }
 
-// copyKeys adds the keys of one reply to the set, and advances cursor. It resets cursor if the reader lacks its key,
+// copyKeys adds the keys of one reply to the set, and advances cursor. It resets cursor if the reader is missing its key,
 // because a restored sequencer reuses event positions. The result is the time before which every blocked key is in the set,
 // or nil if more keys must be copied.
 func (s *Set) copyKeys(ca *cluster.Issuer, cursor *listCursor, minEvent sequencerapi.EventPosition, timeout time.Duration) (*time.Time, error) {

@@ -70,7 +70,7 @@ func (s *Set) IsBlocked(hash mtc.Hash) bool {
 // GetConfirmationTime returns the time before which every blocked key is in the set, or nil until a list has been loaded.
 func (s *Set) GetConfirmationTime() *time.Time { return s.confirmationTime.Load() }
 
-// CheckBlockedKeys returns an error unless the frontend's copy of the blocked keys is at most MaxAge old.
+// CheckAge returns an error unless the set is at most MaxAge old.
 func (s *Set) CheckAge() error {
 	if confirmed := s.confirmationTime.Load(); confirmed == nil || time.Since(*confirmed) > MaxAge {
 		return fmt.Errorf("%w: no reader has supplied a list of blocked keys from the last %v", rpc.ErrUnavailable, MaxAge)
@@ -97,7 +97,7 @@ func (s *Set) updateConfirmationTime(issuers []cluster.Issuer) {
 	}
 }
 
-// WaitForConfirmation delays ctx if the set has just become outdated, so that the election at the end of an outage of the
+// WaitForConfirmation delays the request of ctx if the set has just become outdated, so that the election at the end of an outage of the
 // sequencer causes no 503. In a longer outage it returns at once. The caller must check the age afterwards.
 func (s *Set) WaitForConfirmation(ctx *call.Context) {
 	next := s.nextConfirmation.Load()
@@ -112,7 +112,7 @@ func (s *Set) WaitForConfirmation(ctx *call.Context) {
 	}
 }
 
-// ConfirmAccountKey refuses an account key that was blocked before the call. It is linearizable, for steps that cannot be undone.
+// ConfirmAccountKey rejects an account key that was blocked before the call. It is linearizable, for steps that cannot be undone.
 func (s *Set) ConfirmAccountKey(ctx *call.Context, keyHash mtc.Hash) error {
 	ca, head, err := s.fetchAnyHead(ctx)
 	if err != nil {

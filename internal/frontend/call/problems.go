@@ -12,7 +12,7 @@ func NewNotFound(object string) *acme.Problem {
 	return acme.NewProblem(acme.Malformed, "%s not found", object).WithStatus(http.StatusNotFound)
 }
 
-// sampleRetryAfterSeconds spreads Retry-After, so that refused clients do not return together.
+// sampleRetryAfterSeconds spreads Retry-After, so that rejected clients do not return together.
 func sampleRetryAfterSeconds() int { return 2 + rand.IntN(4) }
 
 // NewUnavailable returns a problem with status 503, after which the client can repeat its request.

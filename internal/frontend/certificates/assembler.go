@@ -16,10 +16,10 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// errBadProof marks an answer of a reader that does not verify, so that another reader is asked.
+// errBadProof marks a reply of a reader that does not verify, so that another reader is asked.
 var errBadProof = errors.New("reader's proof does not verify")
 
-// IssuedEntry holds the parts of a certificate that do not depend on its form.
+// IssuedEntry contains the parts of a certificate that do not depend on its form.
 type IssuedEntry struct {
 	Issuer        *cluster.Issuer
 	Order         shardapi.OrderID
@@ -120,7 +120,7 @@ func (a *Assembler) BuildLandmarkRelative(ctx *call.Context, issued *IssuedEntry
 	return certificate, delay, err
 }
 
-// queryReaders calls query with the preferred reader and, if its answer does not verify, with each one.
+// queryReaders calls query with the preferred reader and, if its reply does not verify, with each one.
 func (a *Assembler) queryReaders(ca *cluster.Issuer, query func(reader rpc.Caller) error) error {
 	err := query(&ca.Routes.Readers)
 	for i := 0; errors.Is(err, errBadProof) && i < len(ca.ReaderMembers); i++ {

@@ -135,7 +135,7 @@ func (r *Records) fetchLoggedRecord(ca *cluster.Issuer, serial mtc.Serial, expec
 }
 
 // LoadEntry reports whether record has a certificate's entry afterwards. It takes the entry from the log, which a
-// shard's restore does not affect, and asks the shard only if the reader lacks it. expected is as in readerapi.EntryRequest.
+// shard's restore does not affect, and asks the shard only if the reader is missing it. expected is as in readerapi.EntryRequest.
 func (r *Records) LoadEntry(record *Record, expected []byte, timeout time.Duration) (exists bool, err error) {
 	if record.Entry != nil {
 		return true, nil
@@ -173,7 +173,7 @@ func (r *Record) isLoggedEntry(entry []byte) bool {
 	return !r.Status.Entry.IsKnown() || r.Status.Entry == readerapi.SummarizeEntry(entry)
 }
 
-// LoadIssuance sets record.Issuance. It ignores a record for another entry than the logged one, which a restored shard may hold.
+// LoadIssuance sets record.Issuance. It ignores a record for another entry than the logged one, which a restored shard may have.
 func (r *Records) LoadIssuance(record *Record, timeout time.Duration) error {
 	if record.Issuance != nil {
 		return nil

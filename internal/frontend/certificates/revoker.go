@@ -89,7 +89,7 @@ func (r *Revoker) Revoke(ctx *call.Context, signer *accounts.Account, key *jws.K
 	return nil
 }
 
-// authorizeRevocation accepts the certificate's key, its account, and an account that holds valid
+// authorizeRevocation accepts the certificate's key, its account, and an account that has valid
 // authorizations for all of its identifiers.
 func (r *Revoker) authorizeRevocation(ctx *call.Context, signer *accounts.Account, key *jws.Key, record *Record, reason int) error {
 	if signer == nil {

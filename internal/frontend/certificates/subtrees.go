@@ -22,7 +22,7 @@ const (
 	maxCachedSubtrees = 512
 	// coldOrderAge is the age from which an order's subtree is unlikely to be cached.
 	coldOrderAge = 10 * time.Minute
-	// maxPrefetchWait bounds the wait for a prefetch after the proof has arrived, since it may be for a round that the reader lacks.
+	// maxPrefetchWait bounds the wait for a prefetch after the proof has arrived, since it may be for a round that the reader does not have.
 	maxPrefetchWait = 50 * time.Millisecond
 )
 
@@ -37,7 +37,7 @@ type signedSubtree struct {
 	encoder *mtc.PEMEncoder
 }
 
-// subtreeCache holds the subtrees of recent downloads. Only a proof names its subtree, but the downloads of a round arrive together
+// subtreeCache stores the subtrees of recent downloads. Only a proof names its subtree, but the downloads of a round arrive together
 // and would all wait for a second call. So the first of them fetches the batch record concurrently with its proof.
 type subtreeCache struct {
 	*otter.Cache[subtreeKey, *signedSubtree]
@@ -115,7 +115,7 @@ func (a *Assembler) loadSubtree(cache *subtreeCache, ca *cluster.Issuer, key sub
 		index := slices.IndexFunc(selected.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == ca.ID })
 		origin := mtc.LogOrigin(ca.ID, key.logNumber)
 		if index < 0 || ca.Verifier.VerifySubtree(origin, key.subtree, selected.Hash, selected.Cosignatures[index].Signature) != nil {
-			return nil, fmt.Errorf("%w: subtree %v lacks the CA's cosignature", errBadProof, key.subtree)
+			return nil, fmt.Errorf("%w: subtree %v is missing the CA's cosignature", errBadProof, key.subtree)
 		}
 		encoder, err := mtc.NewPEMEncoder(key.subtree, selected.Cosignatures)
 		cache.mutex.Lock()

@@ -19,7 +19,7 @@ func (v *View) GetStallTime(state *shardapi.OrderState) time.Duration {
 	return v.Load().Routes[state.Order.ID.Shard()].GetBacklog(state.GetCAIndex()).StallTime
 }
 
-// WaitForBacklog reports false if the backlog with the entry of state has stalled, and does not advance within the hold time of ctx.
+// WaitForBacklog reports false if the backlog with the entry of state has stalled, and does not advance within the long-poll time of ctx.
 // That wait costs the shard nothing, unlike one in GetOrder.
 func (v *View) WaitForBacklog(ctx *call.Context, state *shardapi.OrderState) bool {
 	return v.GetStallTime(state) < routing.MinStallTime || v.Load().Routes[state.Order.ID.Shard()].WaitForBacklog(state.GetCAIndex(), ctx.GetLongPollTime())

@@ -30,7 +30,7 @@ import (
 
 // Settings is the configuration that View.Reload replaces.
 type Settings struct {
-	// Shards is indexed by shard number. The first AccountShardCount hold the accounts, and the
+	// Shards is indexed by shard number. The first AccountShardCount store the accounts, and the
 	// first OrderShardCount receive new orders.
 	Shards            []rpc.Caller
 	AccountShardCount int
@@ -46,7 +46,7 @@ type Settings struct {
 	PauseAfterDays int
 	// Meta is the directory's metadata. Its profiles come from Policy.
 	Meta acme.DirectoryMeta
-	// ExternalAccountKeys holds the MAC keys for external account binding by key identifier.
+	// ExternalAccountKeys contains the MAC keys for external account binding by key identifier.
 	ExternalAccountKeys map[string][]byte
 }
 

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// http1Connection serves RFC 9112 on one goroutine. It holds no buffer while it waits for a request or
+// http1Connection serves RFC 9112 on one goroutine. It keeps no buffer while it waits for a request or
 // for the handler, so all connections share the few buffers that are in the processor's cache.
 type http1Connection struct {
 	server  *Server
@@ -27,7 +27,7 @@ type http1Connection struct {
 	isIdle       bool // no byte of the next request has arrived
 	firstByte    [1]byte
 	hasFirstByte bool
-	pipelined    *http1Parser // holds the start of the next request, or is nil
+	pipelined    *http1Parser // contains the start of the next request, or is nil
 
 	request  Request
 	response Response
@@ -62,7 +62,7 @@ func (c *http1Connection) waitForRequest() error {
 	return err
 }
 
-// serveRequest reads and answers one request, and reports whether the connection can carry another.
+// serveRequest reads and serves one request, and reports whether the connection can carry another.
 func (c *http1Connection) serveRequest() bool {
 	c.setReadDeadline(time.Now().Add(ReadTimeout - c.source.waitTime))
 	c.request = Request{Address: c.address}

@@ -30,8 +30,8 @@ func (s *testServer) dialHTTP1(t testing.TB) *http1Client {
 	return &http1Client{conn, bufio.NewReader(conn)}
 }
 
-// exchangeText sends text, and requires the next response to have status and a body that starts with bodyPrefix.
-func (c *http1Client) exchangeText(t *testing.T, text string, status int, bodyPrefix string) testResponse {
+// sendAndExpect sends text, and requires the next response to have status and a body that starts with bodyPrefix.
+func (c *http1Client) sendAndExpect(t *testing.T, text string, status int, bodyPrefix string) testResponse {
 	t.Helper()
 	if text != "" {
 		testutil.Must(io.WriteString(c, text))
@@ -55,24 +55,24 @@ const getRequest = "GET /get HTTP/1.1\r\nHost: a\r\n\r\n"
 
 func TestRequestFormsShareAConnection(t *testing.T) {
 	client := startServer(t, 10, echoRequest).dialHTTP1(t)
-	client.exchangeText(t, "POST https://a/b?c HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n", 200, "POST /b?c    127.0.0.1 2")
+	client.sendAndExpect(t, "POST https://a/b?c HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n", 200, "POST /b?c    127.0.0.1 2")
 
-	head := client.exchangeText(t, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n", 200, "")
+	head := client.sendAndExpect(t, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n", 200, "")
 	if _, err := http.ParseTime(head.header.Get("Date")); err != nil || head.header.Get("Content-Length") != "21" {
 		t.Errorf("HEAD has the header %v, expected a date and the length 21", head.header)
 	}
 
-	client.exchangeText(t, "POST /continue HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n", 100, "")
-	client.exchangeText(t, "xyz", 200, "POST /continue    127.0.0.1 3")
+	client.sendAndExpect(t, "POST /continue HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n", 100, "")
+	client.sendAndExpect(t, "xyz", 200, "POST /continue    127.0.0.1 3")
 
-	client.exchangeText(t, "POST /first HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx"+getRequest+getRequest[:9], 200, "POST /first ")
-	client.exchangeText(t, "", 200, "GET /get ")
-	client.exchangeText(t, getRequest[9:], 200, "GET /get ")
+	client.sendAndExpect(t, "POST /first HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx"+getRequest+getRequest[:9], 200, "POST /first ")
+	client.sendAndExpect(t, "", 200, "GET /get ")
+	client.sendAndExpect(t, getRequest[9:], 200, "GET /get ")
 
 	for index := range len(getRequest) - 1 { // one TLS record for each byte
 		testutil.Must(io.WriteString(client, getRequest[index:index+1]))
 	}
-	client.exchangeText(t, "\n", 200, "GET /get ")
+	client.sendAndExpect(t, "\n", 200, "GET /get ")
 }
 
 func TestLastRequestClosesTheConnection(t *testing.T) {
@@ -86,7 +86,7 @@ func TestLastRequestClosesTheConnection(t *testing.T) {
 		"GET / HTTP/1.1\r\nHost: " + strings.Repeat("a", MaxHeaderSize) + "\r\n\r\n":           431,
 	} {
 		client := server.dialHTTP1(t)
-		client.exchangeText(t, text, status, "")
+		client.sendAndExpect(t, text, status, "")
 		client.requireClosed(t)
 	}
 }
@@ -100,7 +100,7 @@ const (
 func TestClientThatNegotiatesHTTP10IsServed(t *testing.T) {
 	server := startServer(t, 10, echoRequest)
 	server.clientTLS.NextProtos = []string{"http/1.0"}
-	server.dialHTTP1(t).exchangeText(t, "GET / HTTP/1.0\r\n\r\n", 200, "")
+	server.dialHTTP1(t).sendAndExpect(t, "GET / HTTP/1.0\r\n\r\n", 200, "")
 }
 
 // A proxy could find the end of each of these requests elsewhere, so nothing after it may count as a request.
@@ -133,7 +133,7 @@ func TestAmbiguousFramingIsRejected(t *testing.T) {
 	} {
 		client := server.dialHTTP1(t)
 		t.Run(text, func(t *testing.T) {
-			client.exchangeText(t, text+getRequest, http.StatusBadRequest, "")
+			client.sendAndExpect(t, text+getRequest, http.StatusBadRequest, "")
 			client.requireClosed(t)
 		})
 	}
@@ -141,14 +141,14 @@ func TestAmbiguousFramingIsRejected(t *testing.T) {
 
 func TestBareLineFeedsAreServedWithoutATimeout(t *testing.T) {
 	client := startServer(t, 10, echoRequest).dialHTTP1(t)
-	client.exchangeText(t, "GET / HTTP/1.1\nHost: a\n\n", http.StatusBadRequest, "")
+	client.sendAndExpect(t, "GET / HTTP/1.1\nHost: a\n\n", http.StatusBadRequest, "")
 }
 
 func TestChunkedBodyHasTheSameSizeLimit(t *testing.T) {
 	client := startServer(t, 10, echoRequest).dialHTTP1(t)
 	largest := fmt.Sprintf("%s1;a=b\r\nx\r\n%X\r\n%s\r\n", chunkedHeader, MaxBodySize-1, strings.Repeat("x", MaxBodySize-1))
-	client.exchangeText(t, largest+"0\r\nAccept: trailer\r\n\r\n", http.StatusOK, fmt.Sprint("POST /    127.0.0.1 ", MaxBodySize))
-	client.exchangeText(t, largest+"1\r\n", http.StatusRequestEntityTooLarge, "")
+	client.sendAndExpect(t, largest+"0\r\nAccept: trailer\r\n\r\n", http.StatusOK, fmt.Sprint("POST /    127.0.0.1 ", MaxBodySize))
+	client.sendAndExpect(t, largest+"1\r\n", http.StatusRequestEntityTooLarge, "")
 }
 
 func TestAnnouncedBodyTakesNoMemoryBeforeItArrives(t *testing.T) {
@@ -158,7 +158,7 @@ func TestAnnouncedBodyTakesNoMemoryBeforeItArrives(t *testing.T) {
 		var clients []*http1Client
 		for range connectionCount {
 			clients = append(clients, server.dialHTTP1(t))
-			clients[len(clients)-1].exchangeText(t, getRequest, http.StatusOK, "GET")
+			clients[len(clients)-1].sendAndExpect(t, getRequest, http.StatusOK, "GET")
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -167,7 +167,7 @@ func TestAnnouncedBodyTakesNoMemoryBeforeItArrives(t *testing.T) {
 		}
 		for _, client := range clients {
 			testutil.RequireNoError(t, client.CloseWrite())
-			client.exchangeText(t, "", http.StatusBadRequest, "")
+			client.sendAndExpect(t, "", http.StatusBadRequest, "")
 		}
 		runtime.ReadMemStats(&after)
 		if size := (after.TotalAlloc - before.TotalAlloc) / connectionCount; size > MaxBodySize/2 {
@@ -179,15 +179,15 @@ func TestAnnouncedBodyTakesNoMemoryBeforeItArrives(t *testing.T) {
 func TestReadTimeoutAppliesToEachRequestButNotBetweenThem(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, 10, echoRequest)
-	silent, incomplete, idle := server.dialHTTP1(t), server.dialHTTP1(t), server.dialHTTP1(t)
-	idle.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx\r\n", 200, "POST")
+	unresponsive, incomplete, idle := server.dialHTTP1(t), server.dialHTTP1(t), server.dialHTTP1(t)
+	idle.sendAndExpect(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx\r\n", 200, "POST")
 	testutil.Must(io.WriteString(idle, "\r\n")) // Neither empty line starts a request.
-	incomplete.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx", http.StatusRequestTimeout, "")
-	silent.requireClosed(t)
+	incomplete.sendAndExpect(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx", http.StatusRequestTimeout, "")
+	unresponsive.requireClosed(t)
 
-	idle.exchangeText(t, getRequest, 200, "GET")
+	idle.sendAndExpect(t, getRequest, 200, "GET")
 	start := time.Now()
-	idle.exchangeText(t, getRequest[:9], http.StatusRequestTimeout, "")
+	idle.sendAndExpect(t, getRequest[:9], http.StatusRequestTimeout, "")
 	if elapsed := time.Since(start); elapsed < ReadTimeout {
 		t.Errorf("the request timed out after %v, expected %v", elapsed, ReadTimeout)
 	}
@@ -196,12 +196,12 @@ func TestReadTimeoutAppliesToEachRequestButNotBetweenThem(t *testing.T) {
 func TestShutdownClosesIdleConnectionsAndCompletesPartialRequests(t *testing.T) {
 	server := startServer(t, 10, echoRequest)
 	idle, partial := server.dialHTTP1(t), server.dialHTTP1(t)
-	idle.exchangeText(t, getRequest, 200, "GET")
-	partial.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", 100, "")
+	idle.sendAndExpect(t, getRequest, 200, "GET")
+	partial.sendAndExpect(t, "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", 100, "")
 	stopped := make(chan error, 1)
 	go func() { stopped <- server.Shutdown(t.Context()) }()
 	idle.requireClosed(t)
-	partial.exchangeText(t, "x", 200, "POST")
+	partial.sendAndExpect(t, "x", 200, "POST")
 	partial.requireClosed(t)
 	testutil.RequireNoError(t, <-stopped)
 }

@@ -26,7 +26,7 @@ const (
 	textCount
 )
 
-// requestHead holds what the server needs of a request line and its header fields.
+// requestHead contains what the server needs of a request line and its header fields.
 type requestHead struct {
 	texts [textCount][]byte
 	// framingFieldCount counts Content-Length and Transfer-Encoding.

@@ -30,7 +30,7 @@ func FuzzHeadAgreesWithNetHTTP(f *testing.F) {
 		if _, isURLError := errors.AsType[*url.Error](err); isURLError || err != nil && strings.Contains(err.Error(), "bad trailer key") {
 			return
 		} else if err != nil {
-			t.Fatalf("accepted %q, which net/http refuses: %v", input, err)
+			t.Fatalf("accepted %q, which net/http rejects: %v", input, err)
 		}
 		var actual Request
 		head.copyTo(&actual)

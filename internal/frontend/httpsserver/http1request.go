@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// http1Parser holds the buffers for reading one request.
+// http1Parser contains the buffers for reading one request.
 type http1Parser struct {
 	reader *bufio.Reader
 	head   requestHead
@@ -66,7 +66,7 @@ func (c *http1Connection) parseRequest(parser *http1Parser) error {
 	return parser.appendBody(c, parser.head.contentLength)
 }
 
-// appendBody grows the body as length more bytes arrive, so that a header alone cannot hold MaxBodySize on every connection.
+// appendBody grows the body as length more bytes arrive, so that a header alone cannot occupy MaxBodySize on every connection.
 func (p *http1Parser) appendBody(c *http1Connection, length int) error {
 	for length > 0 {
 		if _, err := p.reader.Peek(1); err != nil {
@@ -83,7 +83,7 @@ func (p *http1Parser) appendBody(c *http1Connection, length int) error {
 	return nil
 }
 
-// readChunks implements RFC 9112, Section 7.1. net/http's reader would not refuse a large chunk before it has arrived.
+// readChunks implements RFC 9112, Section 7.1. net/http's reader would not reject a large chunk before it has arrived.
 func (p *http1Parser) readChunks(c *http1Connection) error {
 	for {
 		line, err := p.readChunkLine()

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Held responses keep their streams open, so a busy client needs many.
+	// Delayed responses keep their streams open, so a busy client needs many.
 	maxStreamCount = 1000
 	// receiveWindow bounds the bytes of incomplete requests on one connection. A stream has the same
 	// window, which exceeds MaxBodySize, so it never needs an update.
@@ -61,10 +61,10 @@ type http2Connection struct {
 	// The client may send receiveWindow - bufferedBytes - releasedBytes more.
 	bufferedBytes, releasedBytes int
 	checkingTimeouts             bool
-	// heldBytes is the sum over the streams, and sendingBytes the capacity of the writer's buffer.
-	heldBytes, sendingBytes int
-	draining                bool // GOAWAY is sent; the connection closes after the last stream
-	closed                  bool // nothing more is added to unsent
+	// retainedBytes is the sum over the streams, and sendingBytes the capacity of the writer's buffer.
+	retainedBytes, sendingBytes int
+	draining                    bool // GOAWAY is sent; the connection closes after the last stream
+	closed                      bool // nothing more is added to unsent
 }
 
 // serveHTTP2 returns when the input has ended. The writer closes the socket.
@@ -123,7 +123,7 @@ func (c *http2Connection) unlock() {
 // startWriter charges the buffers, and starts writeFrames if that has work.
 func (c *http2Connection) startWriter() {
 	if !c.closed {
-		c.source.setHTTPBytes(c.heldBytes + cap(c.unsent) + c.sendingBytes)
+		c.source.setHTTPBytes(c.retainedBytes + cap(c.unsent) + c.sendingBytes)
 	}
 	if !c.isWriting && (len(c.unsent) > 0 || c.closed) {
 		c.isWriting = true

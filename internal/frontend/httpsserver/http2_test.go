@@ -75,7 +75,7 @@ func readFrame[T http2.Frame](c *frameClient) T {
 	}
 }
 
-// countDataBytes returns the DATA that the server sends before it answers a PING.
+// countDataBytes returns the DATA that the server sends before it acknowledges a PING.
 func (c *frameClient) countDataBytes() (count int) {
 	c.check(c.WritePing(false, [8]byte{}))
 	for {

@@ -14,7 +14,7 @@ import (
 // the update of the dynamic table to the size 0 (Section 6.3).
 const hpackLiteralField, hpackDisableTable = 0x00, 0x20
 
-// outputBuffer holds frames that are not sent yet. It is nil while there are none, so that all connections share the few
+// outputBuffer contains frames that are not sent yet. It is nil while there are none, so that all connections share the few
 // buffers that are in the processor's cache. Its capacity counts against the connection's memory.
 type outputBuffer []byte
 
@@ -58,7 +58,7 @@ func (b *outputBuffer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// burstBufferSize holds the certificates that one round releases to a busy connection.
+// burstBufferSize fits the certificates that one round releases to a busy connection.
 const burstBufferSize = 64 << 10
 
 var burstBufferPool = sync.Pool{New: func() any { return new([burstBufferSize]byte) }}

@@ -21,7 +21,7 @@ type http2Stream struct {
 	request         Request
 	response        Response
 	waitStart       time.Time // zero unless the stream waits for the client
-	heldBytes       int       // see setHeldBytes
+	retainedBytes   int       // see setRetainedBytes
 	headerSize      int
 	expectsContinue bool
 	contentLength   int // -1 if the request has none
@@ -80,7 +80,7 @@ func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		c.dispatch(stream, http.StatusRequestEntityTooLarge)
 	default:
 		c.startWaiting(stream)
-		c.setHeldBytes(stream, streamOverhead+stream.headerSize)
+		c.setRetainedBytes(stream, streamOverhead+stream.headerSize)
 		if stream.expectsContinue { // RFC 9110, Section 10.1.1
 			c.writeHeaders(id, &Response{Status: http.StatusContinue}, false)
 		}
@@ -146,16 +146,16 @@ func (c *http2Connection) receiveData(frame *http2.DataFrame) error {
 		return err
 	case stream == nil || stream.ended:
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeStreamClosed}
-	case stream.dispatched: // The request is being refused.
+	case stream.dispatched: // The request is being rejected.
 		stream.ended = frame.StreamEnded()
 		return nil
 	}
-	if stream.request.Body == nil && frame.StreamEnded() { // An incomplete body holds only its own size.
+	if stream.request.Body == nil && frame.StreamEnded() { // An incomplete body occupies only its own size.
 		stream.request.borrowBuffer()
 	}
 	stream.request.Body = append(stream.request.Body, data...)
 	c.bufferedBytes += len(data)
-	c.setHeldBytes(stream, streamOverhead+stream.headerSize+cap(stream.request.Body))
+	c.setRetainedBytes(stream, streamOverhead+stream.headerSize+cap(stream.request.Body))
 	if len(stream.request.Body) > MaxBodySize {
 		stream.ended = frame.StreamEnded()
 		c.dispatch(stream, http.StatusRequestEntityTooLarge)
@@ -202,13 +202,13 @@ func (c *http2Connection) resetStream(id uint32) {
 	}
 }
 
-// setHeldBytes records the memory of a stream that waits for the client. In the handler, admission bounds it instead.
-func (c *http2Connection) setHeldBytes(stream *http2Stream, size int) {
-	c.heldBytes, stream.heldBytes = c.heldBytes+size-stream.heldBytes, size
+// setRetainedBytes records the memory of a stream that waits for the client. In the handler, admission bounds it instead.
+func (c *http2Connection) setRetainedBytes(stream *http2Stream, size int) {
+	c.retainedBytes, stream.retainedBytes = c.retainedBytes+size-stream.retainedBytes, size
 }
 
 func (c *http2Connection) releaseBody(stream *http2Stream) {
-	c.setHeldBytes(stream, 0)
+	c.setRetainedBytes(stream, 0)
 	c.bufferedBytes -= len(stream.request.Body)
 	c.releaseBytes(len(stream.request.Body))
 }
@@ -231,7 +231,7 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 	c.mutex.Lock()
 	defer c.unlock()
 	defer delete(c.streams, stream.id)
-	defer c.setHeldBytes(stream, 0)
+	defer c.setRetainedBytes(stream, 0)
 	if stream.reset || c.closed {
 		return
 	}
@@ -241,7 +241,7 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 		if size <= 0 {
 			if stream.waitStart.IsZero() {
 				c.startWaiting(stream)
-				c.setHeldBytes(stream, blockedStreamOverhead+stream.headerSize+cap(response.Body))
+				c.setRetainedBytes(stream, blockedStreamOverhead+stream.headerSize+cap(response.Body))
 			}
 			stream.resumed.L, stream.blockedSize = &c.mutex, int64(len(body))
 			c.waitForSignal(&stream.resumed)

@@ -18,7 +18,7 @@ func (c *http2Connection) startWaiting(stream *http2Stream) {
 	}
 }
 
-// checkTimeouts refuses the requests that are incomplete after ReadTimeout. It ends the connection if
+// checkTimeouts rejects the requests that are incomplete after ReadTimeout. It ends the connection if
 // a response is incomplete after writeTimeout.
 func (c *http2Connection) checkTimeouts() {
 	c.mutex.Lock()

@@ -41,7 +41,7 @@ func TestOversizedRequestFailsOnlyItsStream(t *testing.T) {
 	expectStatus("200")
 }
 
-// crypto/tls answers a key update from Read, at any time after the last response.
+// crypto/tls responds to a key update from Read, at any time after the last response.
 func TestWriteBelowTLSRenewsAnExpiredDeadline(t *testing.T) {
 	listener := connectionlimit.NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")), 1)
 	defer listener.Close()

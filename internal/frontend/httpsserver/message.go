@@ -11,10 +11,10 @@ import (
 	"heliotrope.example/mtca/internal/admission"
 )
 
-// Handler answers requests of either HTTP version. It must not keep request.Body or response.
+// Handler serves requests of either HTTP version. It must not keep request.Body or response.
 type Handler func(request *Request, response *Response)
 
-// Request holds the parts of a request that ACME uses.
+// Request contains the parts of a request that ACME uses.
 type Request struct {
 	Method string
 	// Path includes the query, if any.
@@ -27,15 +27,15 @@ type Request struct {
 	ErrorStatus int
 	// WaitTime is how long the server paused before it read the request.
 	WaitTime time.Duration
-	// Connection is the state of the connection at the gate.
+	// Connection is the state of the connection at the controller.
 	Connection *admission.Connection
-	// The handler sets IsAdmitted if the request has passed the gate. Otherwise its connection pays for it.
+	// The handler sets IsAdmitted if the request has passed the controller. Otherwise its connection pays for it.
 	IsAdmitted bool
 
 	buffer *[requestBufferSize]byte
 }
 
-// requestBufferSize holds a usual body, and twice as much for decoding it.
+// requestBufferSize fits a usual body, and twice as much for decoding it.
 const requestBufferSize = 6 << 10
 
 var requestBufferPool = sync.Pool{New: func() any { return new([requestBufferSize]byte) }}
@@ -54,7 +54,7 @@ func (r *Request) ReleaseBody() {
 	r.Body, r.buffer = nil, nil
 }
 
-// Response holds the parts of a response that ACME uses. An empty field is not sent, and no
+// Response contains the parts of a response that ACME uses. An empty field is not sent, and no
 // header value may contain a line break.
 type Response struct {
 	Status       int
@@ -73,7 +73,7 @@ type Response struct {
 	linkArray [2]string // backs Links
 }
 
-// bufferSize holds a standalone certificate with its response header.
+// bufferSize fits a standalone certificate with its response header.
 const bufferSize = 20 << 10
 
 var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}

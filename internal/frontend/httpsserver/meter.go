@@ -21,9 +21,9 @@ const (
 )
 
 const (
-	// A connection pays at the gate once it owes minPayment. It can save up to maxSavings for a burst; see limitSavings.
+	// A connection pays at the controller once it owes minPayment. It can save up to maxSavings for a burst; see limitSavings.
 	minPayment, maxSavings = 200 * time.Microsecond, 2 * time.Millisecond
-	// A request that has waited for maxPaymentWait cannot wait again and still be answered in time.
+	// A request that has waited for maxPaymentWait cannot wait again and still get a response in time.
 	maxPaymentWait = time.Second
 	// memoryUnit is the granularity in which buffers count, so a usual connection never calls the pool.
 	memoryUnit = 16 << 10
@@ -74,7 +74,7 @@ func (m *meter) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Write sets the deadline below TLS, which also writes from Read, to answer a key update.
+// Write sets the deadline below TLS, which also writes from Read, to respond to a key update.
 func (m *meter) Write(buffer []byte) (int, error) {
 	if m.isEstablished {
 		if err := m.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
@@ -122,7 +122,7 @@ func (m *meter) takeWaitTime() (waitTime time.Duration) {
 	return waitTime
 }
 
-// setHTTPBytes records what the connection holds outside the handler.
+// setHTTPBytes records what the connection buffers outside the handler.
 func (m *meter) setHTTPBytes(size int) {
 	m.httpBytes.Store(int64(size))
 	m.chargeMemory()

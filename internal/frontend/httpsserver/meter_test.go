@@ -18,14 +18,14 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// startSaturatedServer returns a server and a function that uses up its gate's budget for the rest of the test.
+// startSaturatedServer returns a server and a function that uses up its controller's budget for the rest of the test.
 func startSaturatedServer(t *testing.T, handler Handler) (server *testServer, saturate func()) {
-	gate := admission.NewController(1)
+	controller := admission.NewController(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
-	go gate.Run(ctx, func() {})
-	server = startConfiguredServer(t, Config{Handler: handler, Controller: gate, MaxConnectionCount: 10, MaxBufferedBytes: 1 << 30})
-	return server, func() { gate.Wait(&admission.Work{Cost: 24 * time.Hour}) }
+	go controller.Run(ctx, func() {})
+	server = startConfiguredServer(t, Config{Handler: handler, Controller: controller, MaxConnectionCount: 10, MaxBufferedBytes: 1 << 30})
+	return server, func() { controller.Wait(&admission.Work{Cost: 24 * time.Hour}) }
 }
 
 func TestFramesWithoutRequestsEndTheConnectionOnlyWhenTheCPUIsBusy(t *testing.T) {
@@ -53,21 +53,21 @@ func TestOnlyRequestsThatWereNotAdmittedEndAConnection(t *testing.T) {
 		request.IsAdmitted, response.Status = request.Path == "/admitted", max(request.ErrorStatus, http.StatusOK)
 		response.Body = fmt.Append(nil, request.WaitTime > maxPaymentWait)
 	})
-	admitted, refused := server.dialHTTP1(t), server.dialHTTP1(t)
+	admitted, rejected := server.dialHTTP1(t), server.dialHTTP1(t)
 	const admittedRequest = "GET /admitted HTTP/1.1\r\nHost: a\r\n\r\n"
-	admitted.exchangeText(t, admittedRequest, http.StatusOK, "false")
+	admitted.sendAndExpect(t, admittedRequest, http.StatusOK, "false")
 	saturate()
 	var response testResponse
 	for count := 0; count < 100_000 && response.statusCode <= http.StatusOK; count++ {
-		testutil.Must(io.WriteString(refused, getRequest))
-		response = testutil.Must(readResponse(http.ReadResponse(refused.reader, nil)))
+		testutil.Must(io.WriteString(rejected, getRequest))
+		response = testutil.Must(readResponse(http.ReadResponse(rejected.reader, nil)))
 	}
 	if response.statusCode != http.StatusServiceUnavailable || response.body != "true" {
 		t.Fatalf("response %+v, expected status 503 after a pause", response)
 	}
-	refused.requireClosed(t)
+	rejected.requireClosed(t)
 	for range 3000 {
-		admitted.exchangeText(t, admittedRequest, http.StatusOK, "false")
+		admitted.sendAndExpect(t, admittedRequest, http.StatusOK, "false")
 	}
 }
 
@@ -76,7 +76,7 @@ func TestBurstOfAdmittedRequestsDoesNotPauseABusyConnection(t *testing.T) {
 	const burstSize = 200
 	arrived := make(chan struct{}, burstSize)
 	server, saturate := startSaturatedServer(t, func(request *Request, response *Response) {
-		if request.IsAdmitted, response.Status = true, http.StatusOK; request.UserAgent == "held" {
+		if request.IsAdmitted, response.Status = true, http.StatusOK; request.UserAgent == "delayed" {
 			arrived <- struct{}{}
 			<-t.Context().Done()
 		}
@@ -88,7 +88,7 @@ func TestBurstOfAdmittedRequestsDoesNotPauseABusyConnection(t *testing.T) {
 	}
 	sendBurst := func() {
 		for range burstSize {
-			sendRequest("held")
+			sendRequest("delayed")
 		}
 		client.countDataBytes() // It fails if the connection has ended.
 		for range burstSize {
@@ -97,7 +97,7 @@ func TestBurstOfAdmittedRequestsDoesNotPauseABusyConnection(t *testing.T) {
 	}
 	sendBurst()
 	for range 2 * burstSize {
-		sendRequest("answered")
+		sendRequest("immediate")
 		readFrame[*http2.MetaHeadersFrame](client)
 	}
 	saturate()
@@ -109,8 +109,8 @@ func TestBurstOfAdmittedRequestsDoesNotPauseABusyConnection(t *testing.T) {
 
 func TestIncompleteBodiesShareOneMemoryLimit(t *testing.T) {
 	t.Parallel()
-	const connectionCount, maxHeldCount = 40, 16
-	server := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 100, MaxBufferedBytes: maxHeldCount * MaxBodySize})
+	const connectionCount, maxBufferedCount = 40, 16
+	server := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 100, MaxBufferedBytes: maxBufferedCount * MaxBodySize})
 	request := fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", postPrefix, MaxBodySize, strings.Repeat("x", MaxBodySize-1))
 	results := make(chan error)
 	for range connectionCount {
@@ -123,14 +123,14 @@ func TestIncompleteBodiesShareOneMemoryLimit(t *testing.T) {
 			results <- err
 		}()
 	}
-	heldCount := 0
+	bufferedCount := 0
 	for range connectionCount {
 		if err := <-results; err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			heldCount++
+			bufferedCount++
 		}
 	}
-	if heldCount == 0 || heldCount > maxHeldCount {
-		t.Errorf("%d bodies were held until their timeout, expected 1 to %d", heldCount, maxHeldCount)
+	if bufferedCount == 0 || bufferedCount > maxBufferedCount {
+		t.Errorf("%d bodies were buffered until their timeout, expected 1 to %d", bufferedCount, maxBufferedCount)
 	}
 }
 

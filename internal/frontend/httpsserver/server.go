@@ -92,7 +92,7 @@ func (s *Server) Serve() error {
 	}
 }
 
-// pendingHandshake is a connection that waits at the gate, without a goroutine.
+// pendingHandshake is a connection that waits at the controller, without a goroutine.
 type pendingHandshake struct {
 	server   *Server
 	accepted *connectionlimit.Connection
@@ -170,7 +170,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return errors.Join(err, ctx.Err())
 }
 
-// handleRequest overwrites response with the answer to a request on source.
+// handleRequest overwrites response with the response to a request on source.
 func (s *Server) handleRequest(source *meter, request *Request, response *Response) {
 	source.BeginRequest()
 	defer source.limitSavings()

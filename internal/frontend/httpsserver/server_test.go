@@ -38,7 +38,7 @@ func startServer(t testing.TB, capacity int, handler Handler) *testServer {
 	return startConfiguredServer(t, Config{Handler: handler, MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 30})
 }
 
-// startConfiguredServer adds TLS, a logger and, unless config has one, a gate that sees an idle CPU.
+// startConfiguredServer adds TLS, a logger and, unless config has one, a controller that sees an idle CPU.
 func startConfiguredServer(t testing.TB, config Config) *testServer {
 	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil) // for its certificate
@@ -117,11 +117,11 @@ func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
 		}
 		echoRequest(request, response)
 	})
-	var held sync.WaitGroup
+	var blocked sync.WaitGroup
 	for _, major := range []int{1, 2} {
-		held.Go(func() {
-			if _, err := server.post(major, "hold"); err != nil {
-				t.Errorf("held HTTP/%d request: %v", major, err)
+		blocked.Go(func() {
+			if _, err := server.post(major, "block"); err != nil {
+				t.Errorf("blocked HTTP/%d request: %v", major, err)
 			}
 		})
 		<-started
@@ -137,7 +137,7 @@ func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
 	if err := server.Shutdown(context.Background()); err != nil {
 		t.Error(err)
 	}
-	held.Wait()
+	blocked.Wait()
 }
 
 func TestConnectionThatWasToldToRetryIsEvictedLast(t *testing.T) {
@@ -148,19 +148,19 @@ func TestConnectionThatWasToldToRetryIsEvictedLast(t *testing.T) {
 		}
 	})
 	retrying, idle := server.dialHTTP1(t), server.dialHTTP1(t)
-	retrying.exchangeText(t, "GET /retry HTTP/1.1\r\nHost: a\r\n\r\n", http.StatusOK, "")
-	idle.exchangeText(t, getRequest, http.StatusOK, "")
+	retrying.sendAndExpect(t, "GET /retry HTTP/1.1\r\nHost: a\r\n\r\n", http.StatusOK, "")
+	idle.sendAndExpect(t, getRequest, http.StatusOK, "")
 	idle.requireClosed(t)
-	retrying.exchangeText(t, getRequest, http.StatusOK, "")
+	retrying.sendAndExpect(t, getRequest, http.StatusOK, "")
 }
 
 func TestConnectionWithoutATimelyHandshakeIsReset(t *testing.T) {
 	t.Parallel()
 	const capacity = 4 // of which 3 may wait
-	gate := admission.NewController(1)
-	gate.Submit(&admission.Work{Cost: time.Hour}, nil, time.Now()) // It uses up the budget.
+	controller := admission.NewController(1)
+	controller.Submit(&admission.Work{Cost: time.Hour}, nil, time.Now()) // It uses up the budget.
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := New(listener, Config{Controller: gate, TLS: new(tls.Config), MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	server := New(listener, Config{Controller: controller, TLS: new(tls.Config), MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	go func() { _ = server.Serve() }()
 	t.Cleanup(func() { _ = server.Shutdown(context.Background()) })
 	results := make(chan error, capacity)
@@ -177,7 +177,7 @@ func TestConnectionWithoutATimelyHandshakeIsReset(t *testing.T) {
 	}
 	for index := range capacity {
 		if index == 1 { // The first reset needs no tick.
-			gate.Tick(0, time.Now().Add(5*time.Second))
+			controller.Tick(0, time.Now().Add(5*time.Second))
 		}
 		if err := <-results; !errors.Is(err, syscall.ECONNRESET) {
 			t.Fatalf("connection %d ends with %v, expected a reset", index, err)

@@ -52,7 +52,7 @@ func Parse(body, scratch []byte) (*Message, error) {
 	buffer := slices.Grow(scratch[:0], 2*len(body))
 	for i, name := range names[:3] {
 		if members[i].Kind() != '"' {
-			return nil, fmt.Errorf("JWS lacks the string %q", name)
+			return nil, fmt.Errorf("JWS is missing the string %q", name)
 		}
 		text[i] = unquoteString(members[i])
 		part, err := encoding.AppendDecode(buffer, text[i])

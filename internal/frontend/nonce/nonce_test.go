@@ -52,7 +52,7 @@ func TestAlteredNonceAndNonceFromBeforeRestartAreRejected(t *testing.T) {
 		}
 	}
 	if !issuer.Redeem(original) {
-		t.Error("the original nonce was refused")
+		t.Error("the original nonce was rejected")
 	}
 }
 
@@ -63,7 +63,7 @@ func TestReusedWindowBitDoesNotReviveNonce(t *testing.T) {
 	issuer.next = WindowSize
 	successor := issuer.Issue() // has the bit of redeemed
 	if issuer.Redeem(redeemed) || !issuer.Redeem(successor) || !issuer.Redeem(oldestValid) {
-		t.Error("expected the redeemed nonce to be refused, and the two in the window to be accepted")
+		t.Error("expected the redeemed nonce to be rejected, and the two in the window to be accepted")
 	}
 }
 

@@ -84,7 +84,7 @@ func (a *Authorizations) Respond(
 	return current, nil
 }
 
-// checkSameAncestor refuses a response to a challenge that has accepted another one.
+// checkSameAncestor rejects a response to a challenge that has accepted another one.
 func checkSameAncestor(attempt, stored *shardapi.Validation) error {
 	if stored.Type == attempt.Type && stored.SkippedLabelCount != attempt.SkippedLabelCount {
 		return acme.NewProblem(acme.Malformed, `an earlier response to this challenge had another "ancestorDomain"`)
@@ -92,7 +92,7 @@ func checkSameAncestor(attempt, stored *shardapi.Validation) error {
 	return nil
 }
 
-// startValidation holds the response until the validation is final. An expired authorization stays as it is.
+// startValidation delays the response until the validation is final. An expired authorization stays as it is.
 func (a *Authorizations) startValidation(
 	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation,
 ) (*shardapi.AuthorizationReply, error) {
@@ -103,7 +103,7 @@ func (a *Authorizations) startValidation(
 	return a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, attempt).start(a.jobs, ctx)()
 }
 
-// Resume holds a poll until a started validation is final. The frontend that started
+// Resume delays a poll until a started validation is final. The frontend that started
 // it may be dead, so this one validates too; the first result wins.
 func (a *Authorizations) Resume(ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
 	for IsValidationRunning(current.Order, &current.Validation, current.GetTime()) {
@@ -111,7 +111,7 @@ func (a *Authorizations) Resume(ctx *call.Context, signer *accounts.Account, id 
 		if errors.Is(err, errJobRunning) {
 			next, err = a.readAuthorization(id, ctx.GetTimeout())
 		}
-		if err != nil { // A poll is never refused; the next one resumes the validation again.
+		if err != nil { // A poll is never rejected; the next one resumes the validation again.
 			break
 		}
 		current = next

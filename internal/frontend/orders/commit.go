@@ -24,13 +24,13 @@ var errLateEntry = fmt.Errorf("%w: the entry did not reach the shard's leader wi
 type commitFunc func(charges []shardapi.QuotaRequest, exemption shardapi.Exemption) (reply *shardapi.OrderReply, isCounted bool, err error)
 
 // commitWithinLimits calls commit unless a rate limit rejects the certificate of order, which may have been created long before
-// that limit was reached. Before it reports a refusal, it looks for an exemption that has arisen since.
+// that limit was reached. Before it reports a rejection, it looks for an exemption that has arisen since.
 func (f *finalizer) commitWithinLimits(ctx *call.Context, signer *accounts.Account, order *shardapi.Order, commit commitFunc) (*shardapi.OrderReply, error) {
 	exemption := selectInitialExemption(order)
 	for hasSearched := false; ; {
 		event := f.view.Limiter.NewCertificate(order, signer.URL, exemption, order.IsDiverted && !hasSearched)
-		refusal, err := event.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
-		if refusal == nil && err == nil {
+		rejection, err := event.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
+		if rejection == nil && err == nil {
 			reply, isCounted, err := commit(event.ListOwnQuotaRequests(), exemption)
 			if !isCounted {
 				event.Refund()
@@ -38,7 +38,7 @@ func (f *finalizer) commitWithinLimits(ctx *call.Context, signer *accounts.Accou
 			if err != nil || reply.Denial == nil {
 				return reply, err
 			}
-			refusal = event.DescribeRejection(reply.Denial.Rejection)
+			rejection = event.DescribeRejection(reply.Denial.Rejection)
 		}
 		event.Refund()
 		switch {
@@ -47,14 +47,14 @@ func (f *finalizer) commitWithinLimits(ctx *call.Context, signer *accounts.Accou
 		case err != nil:
 			return nil, err
 		case hasSearched:
-			return nil, refusal.Problem
+			return nil, rejection.Problem
 		}
-		found, err := f.renewals.findLateExemption(ctx, order, refusal)
+		found, err := f.renewals.findLateExemption(ctx, order, rejection)
 		if err != nil {
 			return nil, err
 		}
-		if found == shardapi.ExemptionNone && (!order.IsDiverted || !exemptsRenewals(refusal)) {
-			return nil, refusal.Problem
+		if found == shardapi.ExemptionNone && (!order.IsDiverted || !exemptsRenewals(rejection)) {
+			return nil, rejection.Problem
 		}
 		exemption = max(exemption, found)
 		hasSearched = true
@@ -62,7 +62,7 @@ func (f *finalizer) commitWithinLimits(ctx *call.Context, signer *accounts.Accou
 }
 
 // commitEntry is a commitFunc once the other arguments are bound. Each attempt follows its own checks, and the shard ignores
-// a refusal if an earlier attempt has committed.
+// a rejection if an earlier attempt has committed.
 func (f *finalizer) commitEntry(
 	order *shardapi.Order, issuance shardapi.Issuance, charges []shardapi.QuotaRequest, requestTime time.Time,
 	send func(*shardapi.FinalizeRequest, time.Duration) (*shardapi.OrderReply, error),
@@ -98,7 +98,7 @@ func (f *finalizer) commitEntry(
 }
 
 // prepareIssuance checks the order against the current policy, and adds the log entry to issuance. The checks
-// of the finalize request count only for SlowCheckDelay after requestTime, while that request is still unanswered.
+// of the finalize request count only for SlowCheckDelay after requestTime, while that request has no response yet.
 func (f *finalizer) prepareIssuance(
 	order *shardapi.Order, issuance shardapi.Issuance, publicKeyInfo []byte, requestTime time.Time, maxLeaseAge time.Duration,
 ) (*shardapi.FinalizeRequest, error) {
@@ -166,7 +166,7 @@ func (f *finalizer) checkOrderAccount(owner *accounts.Account) error {
 	return owner.CheckStatus(f.blockedKeys)
 }
 
-// leaseOrderAccount checks the account of order, and returns it and until when that check holds on the clock of the order's shard.
+// leaseOrderAccount checks the account of order, and returns it and until when that check is valid on the clock of the order's shard.
 func (f *finalizer) leaseOrderAccount(order *shardapi.Order, clock clockReading, maxLeaseAge time.Duration) (*accounts.Account, *shardapi.LeaderTime, error) {
 	owner, startTime, err := f.store.GetWithLease(order.Account, maxLeaseAge, call.AttemptTimeout)
 	if err != nil {

@@ -59,8 +59,8 @@ func (c *creator) storeOrderWithinLimits(ctx *call.Context, signer *accounts.Acc
 		return c.storeOrderWithAttempts(ctx, signer, order, replaced, nil)
 	}
 	attempt := c.view.Limiter.NewReplacement(order.ID, replaced.record.Issuer.Index, replaced.record.Serial, replaced.getShard())
-	refusal, err := attempt.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
-	if refusal != nil {
+	rejection, err := attempt.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
+	if rejection != nil {
 		replaced.exemption = shardapi.ExemptionNone
 	}
 	if err == nil {
@@ -73,7 +73,7 @@ func (c *creator) storeOrderWithinLimits(ctx *call.Context, signer *accounts.Acc
 }
 
 // storeOrderWithAttempts takes OrderLimits.ReplacementAttempts. The shard of order is asked first, and stores a renewal at once.
-// Only for another order does the frontend search for a precedent elsewhere, and apply the demands on other shards.
+// Only for another order does the frontend search for a precedent elsewhere, and apply the quota requests for other shards.
 func (c *creator) storeOrderWithAttempts(ctx *call.Context, signer *accounts.Account, order *shardapi.Order, replaced replacedCertificate, attempts []shardapi.QuotaRequest) (*shardapi.OrderReply, error) {
 	precedent := shardapi.PrecedentNone
 	hasAskedAll := false
@@ -83,15 +83,15 @@ func (c *creator) storeOrderWithAttempts(ctx *call.Context, signer *accounts.Acc
 		limits.Precedent = precedent
 		limits.Replacement = replaced.exemption
 		limits.ReplacementAttempts = attempts
-		reply, refusal, err := c.attemptOrder(ctx, event, &shardapi.CreateOrderRequest{Order: *order, Limits: limits}, replaced, formerShards)
+		reply, rejection, err := c.attemptOrder(ctx, event, &shardapi.CreateOrderRequest{Order: *order, Limits: limits}, replaced, formerShards)
 		precedent = limits.Precedent
 		formerShards = nil
 		switch {
 		case errors.Is(err, quota.ErrShardDown):
-		case refusal == nil:
+		case rejection == nil:
 			return reply, err
-		case hasAskedAll || precedent != shardapi.PrecedentNone || !exemptsRenewals(refusal):
-			return nil, refusal.Problem
+		case hasAskedAll || precedent != shardapi.PrecedentNone || !exemptsRenewals(rejection):
+			return nil, rejection.Problem
 		default:
 			hasAskedAll = true
 			precedent, err = c.renewals.fetchPrecedent(ctx, order)
@@ -99,13 +99,13 @@ func (c *creator) storeOrderWithAttempts(ctx *call.Context, signer *accounts.Acc
 				return nil, err
 			}
 			if precedent == shardapi.PrecedentNone && !order.IsDiverted {
-				return nil, refusal.Problem
+				return nil, rejection.Problem
 			}
 		}
 	}
 }
 
-// attemptOrder returns the stored order, a refusal or an error. It refunds event unless the order may have been stored without an exemption.
+// attemptOrder returns the stored order, a rejection or an error. It refunds event unless the order may have been stored without an exemption.
 func (c *creator) attemptOrder(
 	ctx *call.Context, event *quota.Event, request *shardapi.CreateOrderRequest, replaced replacedCertificate, formerShards []uint16,
 ) (*shardapi.OrderReply, *quota.Rejection, error) {
@@ -136,10 +136,10 @@ func (c *creator) attemptOrder(
 				continue
 			}
 		}
-		refusal, err := event.ApplyRemote(exemption, ctx.GetTimeout())
-		if refusal != nil || err != nil {
+		rejection, err := event.ApplyRemote(exemption, ctx.GetTimeout())
+		if rejection != nil || err != nil {
 			event.Refund()
-			return nil, refusal, err
+			return nil, rejection, err
 		}
 		limits.MinExemption = exemption
 	}
@@ -166,7 +166,7 @@ func (c *creator) storeOrder(ctx *call.Context, request *shardapi.CreateOrderReq
 		}
 	}
 	if replaced != nil {
-		// A claim for an order that is not stored delays the next one, and holds for as long as that order's shard is down.
+		// A claim for an order that is not stored delays the next one, and lasts for as long as that order's shard is down.
 		dryRun := shardapi.CreateOrderRequest{Order: *order, Limits: new(*request.Limits)}
 		dryRun.Limits.IsDryRun = true
 		reply, err := shardapi.CreateOrder.Call(shard, &dryRun, ctx.GetTimeout())
@@ -191,29 +191,29 @@ func (c *creator) storeOrder(ctx *call.Context, request *shardapi.CreateOrderReq
 func (c *creator) claimReplacement(ctx *call.Context, order *shardapi.Order, replaced shardapi.OrderID) error {
 	claim := shardapi.ReplacementClaim{Replaced: replaced, Replacement: order.ID}
 	for ctx.GetLongPollTime() > 0 {
-		holder, err := shardapi.ClaimReplacement.Call(c.view.GetShard(replaced.Shard()), &claim, ctx.GetTimeout())
-		if err != nil || holder.ID == order.ID {
+		claimant, err := shardapi.ClaimReplacement.Call(c.view.GetShard(replaced.Shard()), &claim, ctx.GetTimeout())
+		if err != nil || claimant.ID == order.ID {
 			return err
 		}
-		shard := c.view.GetShard(holder.ID.Shard())
+		shard := c.view.GetShard(claimant.ID.Shard())
 		now := c.view.Now()
 		if shard == nil { // Another frontend already uses an added shard.
 			break
 		}
-		reply, err := shardapi.GetOrder.Call(shard, &shardapi.OrderRequest{ID: holder.ID}, ctx.GetTimeout())
-		isOverdue := err == nil && reply.State == nil && now.Sub(holder.ID.CreatedAt()) >= ReplacementClaimLifetime
+		reply, err := shardapi.GetOrder.Call(shard, &shardapi.OrderRequest{ID: claimant.ID}, ctx.GetTimeout())
+		isOverdue := err == nil && reply.State == nil && now.Sub(claimant.ID.CreatedAt()) >= ReplacementClaimLifetime
 		if isOverdue {
-			reply, err = shardapi.CancelReplacement.Call(shard, &shardapi.OrderRequest{ID: holder.ID}, ctx.GetTimeout())
+			reply, err = shardapi.CancelReplacement.Call(shard, &shardapi.OrderRequest{ID: claimant.ID}, ctx.GetTimeout())
 		}
 		switch {
 		case err != nil:
 			return err
 		case reply.State != nil && reply.State.CurrentStatus() != acme.StatusInvalid:
 			problem := acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", order.Replaces)
-			problem.Instance = c.formatOrderURL(holder.ID)
+			problem.Instance = c.formatOrderURL(claimant.ID)
 			return problem
 		case reply.State != nil || isOverdue:
-			claim.Previous = holder.ID
+			claim.Previous = claimant.ID
 		default:
 			time.Sleep(replacementPollInterval)
 		}

@@ -46,7 +46,7 @@ type finalizer struct {
 type finalizationWaiter = func() (*shardapi.OrderReply, error)
 
 // startFinalization checks the CSR of a ready order. In the order's first request, the CAA lookups overlap the check of the
-// key. A refused key leaves the order ready, so in later requests that would allow any number of lookups.
+// key. A rejected key leaves the order ready, so in later requests that would allow any number of lookups.
 func (f *finalizer) startFinalization(ctx *call.Context, signer *accounts.Account, encoded string, state *shardapi.OrderState, isFirstRequest bool) (finalizationWaiter, error) {
 	ctx.Subject.Identifiers = state.Order.Identifiers
 	der, err := base64.RawURLEncoding.DecodeString(encoded)
@@ -105,7 +105,7 @@ func newCompromisedCSRProblem() *acme.Problem {
 	return acme.NewProblem(acme.BadCSR, "the public key was reported as compromised")
 }
 
-// checkCertificateKey refuses a key that is blocked or belongs to an account.
+// checkCertificateKey rejects a key that is blocked or belongs to an account.
 func (f *finalizer) checkCertificateKey(ctx *call.Context, signer *accounts.Account, publicKeyInfo []byte) error {
 	if f.blockedKeys.IsBlocked(sha256.Sum256(publicKeyInfo)) {
 		return newCompromisedCSRProblem()

@@ -25,7 +25,7 @@ const (
 	// SlowCheckDelay is the duration of a validation or CAA check after which its start is stored.
 	// A faster check costs one write instead of two.
 	SlowCheckDelay = 500 * time.Millisecond
-	// resumedReadInterval is how often a held poll reads the stored state, because another frontend may finish the check first.
+	// resumedReadInterval is how often a long poll reads the stored state, because another frontend may finish the check first.
 	resumedReadInterval = 500 * time.Millisecond
 )
 
@@ -40,7 +40,7 @@ type job[Reply any] struct {
 	reserve func(*call.Context) (*quota.Event, error)
 	// check returns the function that stores its result, and reports that result to reservation.
 	check func(ctx context.Context, reservation *quota.Event) (commit func() (*Reply, error), err error)
-	// fail stores a refusal as the result. It applies if isResumed, since no response to a poll can report one.
+	// fail stores a rejection as the result. It applies if isResumed, since no response to a poll can report one.
 	fail      func(*acme.Problem) (*Reply, error)
 	isResumed bool
 	// markStarted stores that the check has started, so that a poll on any frontend resumes it.
@@ -60,7 +60,7 @@ type jobKey struct {
 
 func (k *jobKey) isFinalization() bool { return k.keyHash != [sha256.Size]byte{} }
 
-// runningJob holds the result of a job once done is closed.
+// runningJob contains the result of a job once done is closed.
 type runningJob struct {
 	done        chan struct{}
 	reply       any
@@ -93,7 +93,7 @@ func newJobSet(ctx context.Context, config *Config) *jobSet {
 	}
 }
 
-// acquireSlowSlot reports whether client has a slow slot for the job with key, which it then holds until ctx ends.
+// acquireSlowSlot reports whether client has a slow slot for the job with key, which it then keeps until ctx ends.
 func (s *jobSet) acquireSlowSlot(ctx context.Context, key jobKey, client admission.Client) bool {
 	slots := s.slowValidationSlots
 	if key.isFinalization() {
@@ -147,7 +147,7 @@ func (s *jobSet) join(
 }
 
 // start runs the job unless it is running, and returns a function that waits for its result.
-// When the hold time of ctx ends first, that function returns the stored state instead. For a resumed job
+// When the long-poll time of ctx ends first, that function returns the stored state instead. For a resumed job
 // it returns errJobRunning, at the latest after resumedReadInterval.
 func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply, error)) {
 	slots := jobs.validationSlots
@@ -160,11 +160,11 @@ func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply,
 	if running == nil {
 		return func() (*Reply, error) { return j.deferToPoll(ctx) }
 	}
-	holdTime := ctx.GetLongPollTime()
+	waitTime := ctx.GetLongPollTime()
 	if j.isResumed {
-		holdTime = min(holdTime, resumedReadInterval)
+		waitTime = min(waitTime, resumedReadInterval)
 	}
-	deadline := time.Now().Add(holdTime)
+	deadline := time.Now().Add(waitTime)
 	return func() (*Reply, error) {
 		timer := time.NewTimer(time.Until(deadline))
 		defer timer.Stop()
@@ -187,7 +187,7 @@ func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply,
 }
 
 // deferToPoll stores the start of a job that has no slot, so that a later poll runs it and nothing waits in memory.
-// If the start is already stored it returns an error, after which a poll answers with the state that it has read.
+// If the start is already stored it returns an error, after which a poll responds with the state that it has read.
 func (j job[Reply]) deferToPoll(ctx *call.Context) (*Reply, error) {
 	if ctx.IsPoll || ctx.HasDeferredJob {
 		return nil, newTooManyJobsProblem()
@@ -213,7 +213,7 @@ func (j job[Reply]) run(jobs *jobSet, slot admission.Slot, client admission.Clie
 	case problem != nil && problem.Type == acme.RateLimited && j.isResumed:
 		return j.fail(problem)
 	case problem != nil && problem.Type != acme.RateLimited && !j.isResumed:
-		return j.markStarted(call.CommitTimeout) // Other validations hold the allowance, and will probably return it. A poll tries again.
+		return j.markStarted(call.CommitTimeout) // Other validations have reserved the allowance, and will probably return it. A poll tries again.
 	case err != nil:
 		return nil, err
 	}
@@ -251,7 +251,7 @@ func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, j
 				cancel()
 			}
 		})
-		// If this write fails, the waiting request repeats it before it answers "processing".
+		// If this write fails, the waiting request repeats it before it responds with "processing".
 		workerpool.LogPanic(jobs.logger, func() {
 			reply, err := j.markStarted(call.LongPollTimeout)
 			if err == nil {

@@ -20,7 +20,7 @@ func (r clockReading) convertTime(localTime time.Time) shardapi.LeaderTime {
 	return r.leaderTime
 }
 
-// leaderClocks holds the last clockReading of each shard.
+// leaderClocks contains the last clockReading of each shard.
 type leaderClocks struct{ readings sync.Map }
 
 func (c *leaderClocks) recordReading(shard uint16, leaderTime shardapi.LeaderTime) {

@@ -16,7 +16,7 @@ const (
 
 // recentOrder is an immutable and possibly stale copy of an order in progress. It saves the read
 // before a finalization, whose precondition the shard checks, and before a download, whose proof is
-// checked. It never answers a poll.
+// checked. It never serves a poll.
 type recentOrder struct {
 	state *shardapi.OrderState
 	// issuance is the entry that this frontend proposed, or nil.

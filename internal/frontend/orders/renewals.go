@@ -27,9 +27,9 @@ type renewalPolicy struct {
 	records *certificates.Records
 }
 
-// exemptsRenewals reports whether a precedent could lift refusal.
-func exemptsRenewals(refusal *quota.Rejection) bool {
-	return refusal.Kind == quota.OrdersPerAccount || refusal.Kind == quota.CertificatesPerDomain
+// exemptsRenewals reports whether a precedent could lift rejection.
+func exemptsRenewals(rejection *quota.Rejection) bool {
+	return rejection.Kind == quota.OrdersPerAccount || rejection.Kind == quota.CertificatesPerDomain
 }
 
 func showsOwnPrecedent(control *shardapi.ControlReply) bool {
@@ -172,7 +172,7 @@ func selectReplacementExemption(record *certificates.Record, now time.Time) shar
 // selectInitialExemption returns the exemption with which the finalization of order is first attempted.
 //
 // A due replacement with new names, or after a revocation that its subscriber may have made, is charged like any other order. It
-// uses its exemption only after a refusal, and its certificate records that. Only names that a domain was charged for thus become
+// uses its exemption only after a rejection, and its certificate records that. Only names that a domain was charged for thus become
 // a precedent, and each certificate that passes a limit takes over from exactly one other.
 func selectInitialExemption(order *shardapi.Order) shardapi.Exemption {
 	switch {
@@ -184,8 +184,8 @@ func selectInitialExemption(order *shardapi.Order) shardapi.Exemption {
 	return shardapi.ExemptionNone
 }
 
-// findLateExemption returns the exemption that order has now, if that lifts refusal.
-func (r *renewalPolicy) findLateExemption(ctx *call.Context, order *shardapi.Order, refusal *quota.Rejection) (shardapi.Exemption, error) {
+// findLateExemption returns the exemption that order has now, if that lifts rejection.
+func (r *renewalPolicy) findLateExemption(ctx *call.Context, order *shardapi.Order, rejection *quota.Rejection) (shardapi.Exemption, error) {
 	if order.Exemption >= shardapi.ExemptionRevocation {
 		return order.Exemption, nil
 	}
@@ -196,7 +196,7 @@ func (r *renewalPolicy) findLateExemption(ctx *call.Context, order *shardapi.Ord
 	if err != nil || replaced.exemption != shardapi.ExemptionNone {
 		return replaced.exemption, err
 	}
-	if exemptsRenewals(refusal) {
+	if exemptsRenewals(rejection) {
 		if precedent, err := r.fetchPrecedent(ctx, order); err != nil || precedent != shardapi.PrecedentNone {
 			return shardapi.ExemptionIssuedNames, err
 		}

@@ -172,7 +172,7 @@ func (s *Service) Fetch(ctx *call.Context, request shardapi.OrderRequest) (*shar
 }
 
 // WaitForResult resumes the checks that were started for an order, and waits for them and for the
-// certification until the hold time ends. A poll is never refused: after an error it returns the
+// certification until the long-poll time ends. A poll is never rejected: after an error it returns the
 // last state that it read. isValidating means that a validation is still unfinished.
 func (s *Service) WaitForResult(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState) (_ *shardapi.OrderState, isValidating bool) {
 	for ctx.GetLongPollTime() > 0 {
@@ -203,7 +203,7 @@ func (s *Service) WaitForResult(ctx *call.Context, signer *accounts.Account, sta
 	return state, false
 }
 
-// getWaitMilliseconds returns how long a shard may hold one reply.
+// getWaitMilliseconds returns how long a shard may delay one reply.
 func getWaitMilliseconds(ctx *call.Context) uint16 {
 	return uint16(max(min(ctx.GetLongPollTime(), shardapi.MaxWait).Milliseconds(), 1))
 }
@@ -242,7 +242,7 @@ func (s *Service) Finalize(ctx *call.Context, signer *accounts.Account, id shard
 func (s *Service) checkFinalization(ctx *call.Context, signer *accounts.Account, id shardapi.OrderID, csr string) (*shardapi.OrderState, finalizationWaiter, error) {
 	recent := s.recent.take(id, signer.ID)
 	if recent != nil && recent.state.CurrentStatus() == acme.StatusReady {
-		// A refusal applies only if the order is still ready, which takes a read.
+		// A rejection applies only if the order is still ready, which takes a read.
 		waitForJob, err := s.finalizer.startFinalization(ctx, signer, csr, recent.state, true)
 		if err == nil || errors.Is(err, rpc.ErrUnavailable) {
 			return recent.state, waitForJob, err

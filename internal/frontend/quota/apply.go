@@ -10,30 +10,30 @@ import (
 )
 
 const (
-	// maxHoldWait bounds the wait, from the start of a request, for validations in progress that hold the rest of an allowance.
-	maxHoldWait      = 3 * time.Second
-	holdPollInterval = 100 * time.Millisecond
+	// maxReservationWait bounds the wait, from the start of a request, for validations in progress that have reserved the rest of an allowance.
+	maxReservationWait      = 3 * time.Second
+	reservationPollInterval = 100 * time.Millisecond
 )
 
 // ApplyEvent applies the result of newEvent, which has no command of its own. The caller refunds it if it does not occur.
 func ApplyEvent(ctx *call.Context, newEvent func() *Event) (*Event, error) {
 	for {
 		event := newEvent()
-		refusal, err := event.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
+		rejection, err := event.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
 		switch {
 		case err != nil:
 			event.Refund()
 			if !errors.Is(err, ErrShardDown) {
 				return nil, err
 			}
-		case refusal == nil:
+		case rejection == nil:
 			return event, nil
-		case refusal.Problem != nil:
-			return nil, refusal.Problem
-		case time.Since(ctx.StartTime) >= maxHoldWait:
-			return nil, call.NewUnavailable("the CA cannot tell yet whether the limit " + string(refusal.Kind) + " is reached")
+		case rejection.Problem != nil:
+			return nil, rejection.Problem
+		case time.Since(ctx.StartTime) >= maxReservationWait:
+			return nil, call.NewUnavailable("the CA cannot tell yet whether the limit " + string(rejection.Kind) + " is reached")
 		default:
-			time.Sleep(holdPollInterval/2 + rand.N(holdPollInterval))
+			time.Sleep(reservationPollInterval/2 + rand.N(reservationPollInterval))
 		}
 	}
 }

@@ -30,30 +30,29 @@ var errTimeout = fmt.Errorf("%w: the shard of a rate limit's counter has not res
 // Rejection names a limit that rejects an event.
 type Rejection struct {
 	Kind Kind
-	// Problem is nil if validations in progress hold the rest of the allowance.
+	// Problem is nil if validations in progress have reserved the rest of the allowance.
 	Problem *acme.Problem
 }
 
-// Event is one registration, order, validation or certificate, with its demands on the counters of all shards. The demands on
-// its own shard go into its own command (ListOwnQuotaRequests), and those on the others precede that (ApplyRemote). An event that
-// then does not occur is refunded, so a crash can leave an event counted that did not occur, but never the reverse.
+// Event is one registration, order, validation or certificate, with its quota requests for the counters of all shards. The requests for
+// its own shard go into its own command (ListOwnQuotaRequests), and those for the others precede that (ApplyRemote).
 // An Event is not safe for concurrent use.
 type Event struct {
-	settings *activeSettings
-	id       uint64
-	job      shardapi.JobID
-	ownShard uint16
-	demands  []demand
+	settings      *activeSettings
+	id            uint64
+	job           shardapi.JobID
+	ownShard      uint16
+	quotaRequests []quotaRequest
 }
 
-type demand struct {
+type quotaRequest struct {
 	shardapi.QuotaRequest
 	kind    Kind
 	subject string
 	shard   uint16
 	// wasDown means that shard already counted as down, like all others.
 	wasDown bool
-	// isSent means that shard may have applied the demand.
+	// isSent means that shard may have applied the request.
 	isSent bool
 }
 
@@ -61,9 +60,9 @@ func (l *Limiter) newEvent(id uint64, ownShard uint16) *Event {
 	return &Event{settings: l.settings.Load(), id: id, job: shardapi.NewJobID(), ownShard: ownShard}
 }
 
-func (e *Event) newQuotaRequest(kind Kind, subject string, action shardapi.Action, waivedBy shardapi.Exemption) demand {
+func (e *Event) newQuotaRequest(kind Kind, subject string, action shardapi.Action, waivedBy shardapi.Exemption) quotaRequest {
 	count, period := e.settings.Limits.getLimit(kind).getRate(subject)
-	return demand{
+	return quotaRequest{
 		QuotaRequest: shardapi.QuotaRequest{Key: computeKey(string(kind), subject), Count: count, Period: period, Action: action, WaivedBy: waivedBy},
 		kind:         kind, subject: subject, shard: e.ownShard,
 	}
@@ -71,64 +70,64 @@ func (e *Event) newQuotaRequest(kind Kind, subject string, action shardapi.Actio
 
 // placeQuotaRequest adds added on the shard that placement selects among the first shardCount. While that is down, another shard
 // counts against a second allowance of the same size, as the subject's own shard does if isSeparate is set.
-func (e *Event) placeQuotaRequest(added demand, placement shardapi.Placement, shardCount int, isSeparate bool) {
+func (e *Event) placeQuotaRequest(added quotaRequest, placement shardapi.Placement, shardCount int, isSeparate bool) {
 	shard, working := e.settings.SelectShard(placement, shardCount)
 	added.shard, added.wasDown = shard, e.settings.Shards[shard].IsDown()
 	if isSeparate && working == nil {
 		usual := added
 		usual.Action = shardapi.ActionCheck
-		e.demands = append(e.demands, usual)
+		e.quotaRequests = append(e.quotaRequests, usual)
 	}
 	if isSeparate || working != nil {
 		added.Key = ^added.Key
 	}
-	e.demands = append(e.demands, added)
+	e.quotaRequests = append(e.quotaRequests, added)
 }
 
-// ListOwnQuotaRequests returns the demands for the event's own command.
+// ListOwnQuotaRequests returns the quota requests for the event's own command.
 func (e *Event) ListOwnQuotaRequests() []shardapi.QuotaRequest {
-	demands := make([]shardapi.QuotaRequest, 0, len(e.demands))
-	for i := range e.demands {
-		if e.demands[i].shard == e.ownShard {
-			demands = append(demands, e.demands[i].QuotaRequest)
+	quotaRequests := make([]shardapi.QuotaRequest, 0, len(e.quotaRequests))
+	for i := range e.quotaRequests {
+		if e.quotaRequests[i].shard == e.ownShard {
+			quotaRequests = append(quotaRequests, e.quotaRequests[i].QuotaRequest)
 		}
 	}
-	return demands
+	return quotaRequests
 }
 
 // FindMinExemption returns the lowest exemption with which ApplyRemote has nothing to do.
 func (e *Event) FindMinExemption() (exemption shardapi.Exemption) {
-	for i := range e.demands {
-		if e.demands[i].shard != e.ownShard {
-			exemption = max(exemption, e.demands[i].WaivedBy)
+	for i := range e.quotaRequests {
+		if e.quotaRequests[i].shard != e.ownShard {
+			exemption = max(exemption, e.quotaRequests[i].WaivedBy)
 		}
 	}
 	return exemption
 }
 
-// ApplyRemote applies the demands on other shards that exemption does not waive. Unless both results are nil, the caller
+// ApplyRemote applies the quota requests for other shards that exemption does not waive. Unless both results are nil, the caller
 // must call Refund. If several shards are involved they are checked first, so that an event which one of them rejects does
 // not briefly take the allowance of another.
 func (e *Event) ApplyRemote(exemption shardapi.Exemption, timeout time.Duration) (*Rejection, error) {
-	var remote, writes []*demand
-	for i := range e.demands {
-		if candidate := &e.demands[i]; candidate.shard != e.ownShard && (exemption == shardapi.ExemptionNone || exemption < candidate.WaivedBy) {
+	var remote, writes []*quotaRequest
+	for i := range e.quotaRequests {
+		if candidate := &e.quotaRequests[i]; candidate.shard != e.ownShard && (exemption == shardapi.ExemptionNone || exemption < candidate.WaivedBy) {
 			remote = append(remote, candidate)
 			if candidate.Action != shardapi.ActionCheck {
 				writes = append(writes, candidate)
 			}
 		}
 	}
-	var checks []*demand
+	var checks []*quotaRequest
 	if len(writes) == 0 || hasSeveralShards(writes) {
-		checks = slices.DeleteFunc(remote, func(d *demand) bool { return d.Action == shardapi.ActionCount })
+		checks = slices.DeleteFunc(remote, func(d *quotaRequest) bool { return d.Action == shardapi.ActionCount })
 	} else {
-		checks = slices.DeleteFunc(slices.Clone(remote), func(d *demand) bool { return d.shard == writes[0].shard })
-		writes = slices.DeleteFunc(remote, func(d *demand) bool { return d.shard != writes[0].shard })
+		checks = slices.DeleteFunc(slices.Clone(remote), func(d *quotaRequest) bool { return d.shard == writes[0].shard })
+		writes = slices.DeleteFunc(remote, func(d *quotaRequest) bool { return d.shard != writes[0].shard })
 	}
 	deadline := time.Now().Add(timeout)
-	if refusal, err := e.callWithQuotaRequests(checks, false, deadline); refusal != nil || err != nil {
-		return refusal, err
+	if rejection, err := e.callWithQuotaRequests(checks, false, deadline); rejection != nil || err != nil {
+		return rejection, err
 	}
 	for _, written := range writes {
 		written.isSent = written.Action != shardapi.ActionCheck
@@ -136,17 +135,17 @@ func (e *Event) ApplyRemote(exemption shardapi.Exemption, timeout time.Duration)
 	return e.callWithQuotaRequests(writes, true, deadline)
 }
 
-func hasSeveralShards(demands []*demand) bool {
-	return slices.ContainsFunc(demands, func(d *demand) bool { return d.shard != demands[0].shard })
+func hasSeveralShards(quotaRequests []*quotaRequest) bool {
+	return slices.ContainsFunc(quotaRequests, func(d *quotaRequest) bool { return d.shard != quotaRequests[0].shard })
 }
 
-// sendQuotaRequests sends one event to each shard of demands, and returns their number.
-func (e *Event) sendQuotaRequests(demands []*demand, isWrite bool, deadline time.Time, done func(*shardapi.Rejection, error)) (shardCount int) {
-	slices.SortStableFunc(demands, func(a, b *demand) int { return cmp.Compare(a.shard, b.shard) })
-	for ; len(demands) > 0; shardCount++ {
-		shard, event := demands[0].shard, shardapi.Event{ID: e.id, Job: e.job}
-		for ; len(demands) > 0 && demands[0].shard == shard; demands = demands[1:] {
-			event.QuotaRequests = append(event.QuotaRequests, demands[0].QuotaRequest)
+// sendQuotaRequests sends one event to each shard of quotaRequests, and returns their number.
+func (e *Event) sendQuotaRequests(quotaRequests []*quotaRequest, isWrite bool, deadline time.Time, done func(*shardapi.Rejection, error)) (shardCount int) {
+	slices.SortStableFunc(quotaRequests, func(a, b *quotaRequest) int { return cmp.Compare(a.shard, b.shard) })
+	for ; len(quotaRequests) > 0; shardCount++ {
+		shard, event := quotaRequests[0].shard, shardapi.Event{ID: e.id, Job: e.job}
+		for ; len(quotaRequests) > 0 && quotaRequests[0].shard == shard; quotaRequests = quotaRequests[1:] {
+			event.QuotaRequests = append(event.QuotaRequests, quotaRequests[0].QuotaRequest)
 		}
 		target := &e.settings.connections[shard].checks
 		if isWrite {
@@ -157,17 +156,17 @@ func (e *Event) sendQuotaRequests(demands []*demand, isWrite bool, deadline time
 	return shardCount
 }
 
-// callWithQuotaRequests sends demands and waits for all results. A refusal takes precedence over an error.
-func (e *Event) callWithQuotaRequests(demands []*demand, isWrite bool, deadline time.Time) (*Rejection, error) {
-	if len(demands) == 0 {
+// callWithQuotaRequests sends quotaRequests and waits for all results. A rejection takes precedence over an error.
+func (e *Event) callWithQuotaRequests(quotaRequests []*quotaRequest, isWrite bool, deadline time.Time) (*Rejection, error) {
+	if len(quotaRequests) == 0 {
 		return nil, nil
 	}
 	type result struct {
-		refusal *shardapi.Rejection
-		err     error
+		rejection *shardapi.Rejection
+		err       error
 	}
-	results := make(chan result, len(demands))
-	pendingCount := e.sendQuotaRequests(demands, isWrite, deadline, func(refusal *shardapi.Rejection, err error) { results <- result{refusal, err} })
+	results := make(chan result, len(quotaRequests))
+	pendingCount := e.sendQuotaRequests(quotaRequests, isWrite, deadline, func(rejection *shardapi.Rejection, err error) { results <- result{rejection, err} })
 	var merged result
 	timer := time.NewTimer(min(outageCheckInterval, time.Until(deadline)))
 	defer timer.Stop()
@@ -176,55 +175,55 @@ func (e *Event) callWithQuotaRequests(demands []*demand, isWrite bool, deadline 
 		case next := <-results:
 			pendingCount--
 			merged.err = cmp.Or(merged.err, next.err)
-			if next.refusal != nil && (merged.refusal == nil || next.refusal.Wait > merged.refusal.Wait) {
-				merged.refusal = next.refusal
+			if next.rejection != nil && (merged.rejection == nil || next.rejection.Wait > merged.rejection.Wait) {
+				merged.rejection = next.rejection
 			}
 		case <-timer.C:
 			remaining := time.Until(deadline)
-			if remaining <= 0 || e.hasLostShard(demands) {
+			if remaining <= 0 || e.hasLostShard(quotaRequests) {
 				pendingCount, merged.err = 0, errTimeout
 			}
 			timer.Reset(min(outageCheckInterval, remaining))
 		}
 	}
 	switch {
-	case merged.refusal != nil:
-		return e.DescribeRejection(merged.refusal), nil
-	case errors.Is(merged.err, rpc.ErrUnavailable) && e.hasLostShard(demands):
+	case merged.rejection != nil:
+		return e.DescribeRejection(merged.rejection), nil
+	case errors.Is(merged.err, rpc.ErrUnavailable) && e.hasLostShard(quotaRequests):
 		return nil, ErrShardDown
 	}
 	return nil, merged.err
 }
 
-func (e *Event) hasLostShard(demands []*demand) bool {
-	return slices.ContainsFunc(demands, func(d *demand) bool { return !d.wasDown && e.settings.Shards[d.shard].IsDown() })
+func (e *Event) hasLostShard(quotaRequests []*quotaRequest) bool {
+	return slices.ContainsFunc(quotaRequests, func(d *quotaRequest) bool { return !d.wasDown && e.settings.Shards[d.shard].IsDown() })
 }
 
-// Refund reverts the charges and holds of ApplyRemote in the background. Later calls have no effect.
+// Refund reverts the charges and reservations of ApplyRemote in the background. Later calls have no effect.
 func (e *Event) Refund() {
-	var refunds []*demand
-	for i := range e.demands {
-		if sent := &e.demands[i]; sent.isSent {
+	var refunds []*quotaRequest
+	for i := range e.quotaRequests {
+		if sent := &e.quotaRequests[i]; sent.isSent {
 			sent.isSent = false
-			refunds = append(refunds, &demand{QuotaRequest: shardapi.QuotaRequest{Key: sent.Key, Action: shardapi.ActionRefund}, shard: sent.shard})
+			refunds = append(refunds, &quotaRequest{QuotaRequest: shardapi.QuotaRequest{Key: sent.Key, Action: shardapi.ActionRefund}, shard: sent.shard})
 		}
 	}
 	e.sendQuotaRequests(refunds, true, time.Now().Add(refundTimeout), func(*shardapi.Rejection, error) {}) // A lost refund expires like any event.
 }
 
-// DescribeRejection returns the meaning of a shard's refusal of one of the event's demands.
-func (e *Event) DescribeRejection(refusal *shardapi.Rejection) *Rejection {
-	var refused demand
-	if index := slices.IndexFunc(e.demands, func(d demand) bool { return d.Key == refusal.Key }); index >= 0 {
-		refused = e.demands[index]
+// DescribeRejection returns the meaning of a shard's rejection of one of the event's quota requests.
+func (e *Event) DescribeRejection(rejection *shardapi.Rejection) *Rejection {
+	var rejected quotaRequest
+	if index := slices.IndexFunc(e.quotaRequests, func(d quotaRequest) bool { return d.Key == rejection.Key }); index >= 0 {
+		rejected = e.quotaRequests[index]
 	}
-	if refusal.Wait == 0 {
-		return &Rejection{Kind: refused.kind}
+	if rejection.Wait == 0 {
+		return &Rejection{Kind: rejected.kind}
 	}
-	seconds := int(math.Ceil(refusal.Wait.Seconds()))
+	seconds := int(math.Ceil(rejection.Wait.Seconds()))
 	retryTime := time.Now().Add(time.Duration(seconds) * time.Second).UTC().Format(time.RFC3339)
 	problem := acme.NewProblem(acme.RateLimited, "limit %s of %d per %.0f hours is reached for %.300q; retry after %s",
-		refused.kind, refused.Count, refused.Period.Hours(), refused.subject, retryTime)
+		rejected.kind, rejected.Count, rejected.Period.Hours(), rejected.subject, retryTime)
 	problem.RetryAfterSeconds = seconds
-	return &Rejection{Kind: refused.kind, Problem: problem}
+	return &Rejection{Kind: rejected.kind, Problem: problem}
 }

@@ -16,7 +16,7 @@ import (
 
 const roundTripTime = 10 * time.Millisecond
 
-// fakeShard grants every event after roundTripTime, unless it is silent.
+// fakeShard grants every event after roundTripTime, unless it is unresponsive.
 type fakeShard struct {
 	isUnresponsive, isDown atomic.Bool
 	callCount, eventCount  atomic.Int64
@@ -47,7 +47,7 @@ func newTestLimiter() (charge func(timeout time.Duration) error, own, other *fak
 	newEvent := func() *Event {
 		return limiter.NewRegistration(netip.IPv6Loopback(), shardapi.Thumbprint{}, shardapi.KeyClaim{})
 	}
-	number := newEvent().demands[0].shard
+	number := newEvent().quotaRequests[0].shard
 	return func(timeout time.Duration) error {
 		_, err := newEvent().ApplyRemote(shardapi.ExemptionNone, timeout)
 		return err
@@ -90,7 +90,7 @@ func TestWaitingEventMovesOnceItsShardCountsAsDown(t *testing.T) {
 	})
 }
 
-// occupyQueue starts maxCallCount calls to a silent shard, and returns a function that waits for their timeout.
+// occupyQueue starts maxCallCount calls to an unresponsive shard, and returns a function that waits for their timeout.
 func occupyQueue(charge func(time.Duration) error, timeout time.Duration) (wait func()) {
 	var calls sync.WaitGroup
 	for range maxCallCount {

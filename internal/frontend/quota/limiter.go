@@ -1,5 +1,15 @@
-// Package quota defines the rate limits, and applies them through the shards, whose replicated state has the counters.
-// A frontend keeps no count (journal/rate-limits-in-shards.md).
+// Package quota defines the rate limits, and applies them through the shards, whose replicated state has the counters
+// (journal/rate-limits-in-shards.md).
+//
+// An Event is one registration, order, validation or certificate. It consists of quota requests, each for one counter on one
+// shard. Those for the shard that stores the event are part of the command that stores it. The others are applied before that
+// command, and refunded if the event does not occur.
+//
+// Invariants:
+//   - A frontend keeps no count, so neither its crash nor the number of frontends changes a limit.
+//   - A crash can leave an event counted that did not occur, but never the reverse.
+//   - A repeated quota request counts once, because it has the ID of its event.
+//   - While the shard of a counter is down, a working shard counts instead. That allows one more burst, and stops no order.
 package quota
 
 import (
@@ -20,7 +30,7 @@ type Shard interface {
 	GetOrderAge() time.Duration
 }
 
-// Settings holds what Reload replaces.
+// Settings contains what Reload replaces.
 type Settings struct {
 	Limits Limits
 	// Shards is indexed by shard number. The first AccountShardCount have the counters of addresses, accounts and domains, which

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Limits holds all rate limits.
+// Limits contains all rate limits.
 type Limits struct {
 	AccountsPerAddress     Limit `toml:"accounts_per_address" comment:"New accounts from one IPv4 address or IPv6 /48. Overrides are keyed by the address or prefix."`
 	OrdersPerAccount       Limit `toml:"orders_per_account" comment:"New orders of one account; renewals are exempt. Overrides are keyed by account URL."`

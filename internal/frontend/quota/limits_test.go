@@ -15,7 +15,7 @@ func TestCheckNamesEveryInvalidValue(t *testing.T) {
 	err := limits.Check()
 	for _, expected := range []string{"failed_validations.count = 0", `certificates_per_domain.overrides."example.com" = -1`} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error %v lacks %q", err, expected)
+			t.Errorf("error %v does not contain %q", err, expected)
 		}
 	}
 }

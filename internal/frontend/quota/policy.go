@@ -31,7 +31,7 @@ const (
 // failureCountTimeout bounds the delay of a failed challenge by a shard that does not respond.
 const failureCountTimeout = time.Second
 
-func (e *Event) addBySubject(added demand, isSeparate bool) {
+func (e *Event) addBySubject(added quotaRequest, isSeparate bool) {
 	e.placeQuotaRequest(added, shardapi.Placement(added.Key), e.settings.AccountShardCount, isSeparate)
 }
 
@@ -46,7 +46,7 @@ func (l *Limiter) NewRegistration(address netip.Addr, thumbprint shardapi.Thumbp
 // With mayBeRenewal, the limits that exempt renewals count it separately.
 func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewal bool) (*Event, *shardapi.OrderLimits) {
 	e, nameSet := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), FormatNameSet(order.Identifiers)
-	e.demands = make([]demand, 0, len(order.Identifiers)+3)
+	e.quotaRequests = make([]quotaRequest, 0, len(order.Identifiers)+3)
 	for _, identifier := range order.Identifiers {
 		failures := e.newQuotaRequest(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionCheck, shardapi.ExemptionRevocation)
 		e.addFailures(failures, shardapi.PlaceByName(order.Identifiers[0]))
@@ -70,7 +70,7 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewa
 func (l *Limiter) NewReplacement(order shardapi.OrderID, caIndex int, serial mtc.Serial, certificateShard uint16) *Event {
 	e := l.newEvent(order.GetEventID(), order.Shard())
 	attempts := newAttempts(computeKey("replacement", strconv.Itoa(caIndex), strconv.FormatUint(uint64(serial), 10)), replacementAttemptCount, attemptPeriod)
-	e.demands = []demand{{QuotaRequest: attempts, shard: certificateShard}}
+	e.quotaRequests = []quotaRequest{{QuotaRequest: attempts, shard: certificateShard}}
 	return e
 }
 
@@ -94,14 +94,14 @@ func (l *Limiter) NewCertificate(order *shardapi.Order, accountURL string, exemp
 	return e
 }
 
-// addNameSet also adds the demand on the name set's earlier shards, for one period after a shard was added.
-func (e *Event) addNameSet(order *shardapi.Order, added demand) {
-	placement, shards, firstIndex := shardapi.PlaceByName(order.Identifiers[0]), e.settings.Shards, len(e.demands)
+// addNameSet also adds the quota request on the name set's earlier shards, for one period after a shard was added.
+func (e *Event) addNameSet(order *shardapi.Order, added quotaRequest) {
+	placement, shards, firstIndex := shardapi.PlaceByName(order.Identifiers[0]), e.settings.Shards, len(e.quotaRequests)
 	e.placeQuotaRequest(added, placement, e.settings.OrderShardCount, false)
 	for count := e.settings.OrderShardCount - 1; count >= e.settings.AccountShardCount && shards[count].GetOrderAge() < added.Period; count-- {
 		added.shard = placement.SelectShard(count)
-		if !shards[added.shard].IsDown() && !slices.ContainsFunc(e.demands[firstIndex:], func(d demand) bool { return d.shard == added.shard && d.Key == added.Key }) {
-			e.demands = append(e.demands, added)
+		if !shards[added.shard].IsDown() && !slices.ContainsFunc(e.quotaRequests[firstIndex:], func(d quotaRequest) bool { return d.shard == added.shard && d.Key == added.Key }) {
+			e.quotaRequests = append(e.quotaRequests, added)
 		}
 	}
 }
@@ -116,37 +116,37 @@ func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, mayBeR
 // on the shard of identifier, so that concurrent validations cannot pass the limit.
 func (l *Limiter) NewValidation(id shardapi.AuthorizationID, accountURL string, identifier acme.Identifier) *Event {
 	e := l.newEvent(id.GetEventID(), NoShard)
-	hold := e.newQuotaRequest(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionReserve, shardapi.ExemptionNone)
-	hold.shard, _ = e.settings.SelectShard(shardapi.PlaceByName(identifier), e.settings.OrderShardCount)
-	hold.wasDown = e.settings.Shards[hold.shard].IsDown()
-	e.addFailures(hold, shardapi.PlaceByName(identifier))
+	reservation := e.newQuotaRequest(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionReserve, shardapi.ExemptionNone)
+	reservation.shard, _ = e.settings.SelectShard(shardapi.PlaceByName(identifier), e.settings.OrderShardCount)
+	reservation.wasDown = e.settings.Shards[reservation.shard].IsDown()
+	e.addFailures(reservation, shardapi.PlaceByName(identifier))
 	return e
 }
 
-// addFailures adds a demand of FailedValidations. An added shard lacks the failures from before its start, so for one period
+// addFailures adds a quota request of FailedValidations. An added shard is missing the failures from before its start, so for one period
 // the account shard that placement selects is checked too.
-func (e *Event) addFailures(added demand, placement shardapi.Placement) {
-	e.demands = append(e.demands, added)
+func (e *Event) addFailures(added quotaRequest, placement shardapi.Placement) {
+	e.quotaRequests = append(e.quotaRequests, added)
 	if int(added.shard) < e.settings.AccountShardCount || e.settings.Shards[added.shard].GetOrderAge() >= added.Period {
 		return
 	}
 	added.Action, added.shard, added.wasDown = shardapi.ActionCheck, placement.SelectShard(e.settings.AccountShardCount), false
 	if !e.settings.Shards[added.shard].IsDown() {
-		e.demands = append(e.demands, added)
+		e.quotaRequests = append(e.quotaRequests, added)
 	}
 }
 
-// CountFailure counts the event of NewValidation on every shard that responds in time, and so ends its hold.
+// CountFailure counts the event of NewValidation on every shard that responds in time, and so ends its reservation.
 func (e *Event) CountFailure() {
-	var counts []*demand
+	var counts []*quotaRequest
 	for shard := range uint16(len(e.settings.Shards)) { // A standby will need the count.
 		if !e.settings.Shards[shard].IsDown() {
-			count := e.demands[0]
+			count := e.quotaRequests[0]
 			count.Action, count.shard = shardapi.ActionCount, shard
 			counts = append(counts, &count)
 		}
 	}
-	e.demands[0].isSent = false
+	e.quotaRequests[0].isSent = false
 	results := make(chan struct{}, len(counts))
 	// The calls continue after the timeout, so a shard that is changing its leader still counts the failure.
 	e.sendQuotaRequests(counts, true, time.Now().Add(refundTimeout), func(*shardapi.Rejection, error) { results <- struct{}{} })
@@ -160,7 +160,7 @@ func (e *Event) CountFailure() {
 	}
 }
 
-// ReportSuccess notes that shard has stored the success of the event of NewValidation, which ends a hold on that shard.
+// ReportSuccess notes that shard has stored the success of the event of NewValidation, which ends a reservation on that shard.
 func (e *Event) ReportSuccess(shard uint16) {
-	e.demands[0].isSent = e.demands[0].isSent && e.demands[0].shard != shard
+	e.quotaRequests[0].isSent = e.quotaRequests[0].isSent && e.quotaRequests[0].shard != shard
 }

@@ -85,7 +85,7 @@ func NormalizeSubject(kind Kind, subject string) (string, error) {
 	return expected, nil
 }
 
-// ParseIdentifier returns a name or an address that an operator typed in the form that orders hold.
+// ParseIdentifier returns a name or an address that an operator typed in the form that orders use.
 func ParseIdentifier(text string) acme.Identifier {
 	text = strings.TrimSpace(text)
 	if address, err := netip.ParseAddr(text); err == nil {

@@ -35,7 +35,7 @@ const firstCAIndex = 1 << 15
 type Route struct {
 	shard  uint16
 	direct atomic.Pointer[rpc.Caller]
-	// failureTime is the start of the first probe that failed since the shard's last direct answer, or nil.
+	// failureTime is the start of the first probe that failed since the shard's last direct reply, or nil.
 	failureTime atomic.Pointer[time.Time]
 	// relay carries the requests, unless it is nil.
 	relay     atomic.Pointer[relay]
@@ -74,10 +74,10 @@ func (r *Route) hasLongOutage() bool {
 	return failureTime != nil && time.Since(*failureTime) >= downAfter
 }
 
-// IsDown reports whether the shard has not answered for downAfter, directly or through another frontend.
+// IsDown reports whether the shard has not responded for downAfter, directly or through another frontend.
 func (r *Route) IsDown() bool { return r.hasLongOutage() && r.relay.Load() == nil }
 
-// IsRelayed reports whether the shard has for downAfter answered only other frontends.
+// IsRelayed reports whether the shard has for downAfter responded only to other frontends.
 func (r *Route) IsRelayed() bool { return r.hasLongOutage() && r.relay.Load() != nil }
 
 // Send implements rpc.Caller, without one-way requests.
@@ -189,7 +189,7 @@ func (r *Route) WaitForBacklog(caIndex int, timeout time.Duration) bool {
 	}
 }
 
-// isResponding makes a cheap call that only a working destination answers.
+// isResponding makes a cheap call that only a working destination serves.
 func (r *Route) isResponding(destination rpc.Caller) bool {
 	var err error
 	switch {

@@ -21,10 +21,10 @@ type table struct {
 	otherFrontends []rpc.Caller
 }
 
-// CA holds the callers of one CA. Both are nil unless it is active.
+// CA contains the callers of one CA. Both are nil unless it is active.
 type CA struct{ Readers, Sequencer rpc.Caller }
 
-// CARoutes holds the routes for a CA.
+// CARoutes contains the routes for a CA.
 type CARoutes struct{ Readers, Sequencer Route }
 
 func (t *table) listRoutes() (routes []*Route) {
@@ -55,7 +55,7 @@ type Router struct {
 	table atomic.Pointer[table]
 }
 
-// NewRouter returns a router that answers the other frontends on mux. It needs calls of Reload and Monitor.
+// NewRouter returns a router that serves the other frontends on mux. It needs calls of Reload and Monitor.
 func NewRouter(mux *rpc.Mux) *Router {
 	r := new(Router)
 	r.table.Store(new(table))

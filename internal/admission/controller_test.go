@@ -35,7 +35,7 @@ func (s *source) getAdmittedFraction() float64 {
 
 // simulation runs a Controller in front of CPUs with one FIFO queue, in virtual time.
 type simulation struct {
-	gate           *Controller
+	controller     *Controller
 	start, now     time.Time
 	nextTick       time.Time
 	delay          time.Duration // of the current tick
@@ -48,7 +48,7 @@ type simulation struct {
 
 // simulate returns the results of 10 s after 5 s of warm-up.
 func simulate(sources ...*source) *simulation {
-	s := &simulation{gate: NewController(testCPUCount), start: time.Unix(1e9, 0), sources: sources}
+	s := &simulation{controller: NewController(testCPUCount), start: time.Unix(1e9, 0), sources: sources}
 	s.now = s.start
 	s.runFor(5 * time.Second)
 	s.longestBacklog, s.usedTime = 0, 0
@@ -72,14 +72,14 @@ func (s *simulation) runFor(duration time.Duration) {
 			}
 		}
 		for _, order := range s.completed {
-			s.gate.ReportCompletion(order.Client, order.Cost)
-			s.gate.ReportCertification(order.Cost)
+			s.controller.ReportCompletion(order.Client, order.Cost)
+			s.controller.ReportCertification(order.Cost)
 		}
 		s.completed = nil
 		used := min(s.backlog, testCPUCount*time.Millisecond)
 		s.backlog, s.usedTime, s.longestBacklog = s.backlog-used, s.usedTime+used, max(s.longestBacklog, s.backlog/testCPUCount)
 		if !s.now.Before(s.nextTick) {
-			s.gate.Tick(s.delay, s.now)
+			s.controller.Tick(s.delay, s.now)
 			s.delay = max(s.backlog/testCPUCount-tickInterval, 0)
 			s.nextTick = s.now.Add(tickInterval + s.delay)
 		}
@@ -103,8 +103,8 @@ func (s *simulation) submit(source *source) {
 		}
 		s.backlog += time.Duration(float64(work.Cost) * cmp.Or(source.costFactor, 1))
 	})
-	if verdict := s.gate.Submit(&work, finish, s.now); verdict != Queued {
-		finish(verdict == Admitted)
+	if result := s.controller.Submit(&work, finish, s.now); result != Queued {
+		finish(result == Admitted)
 	}
 }
 
@@ -132,8 +132,8 @@ func TestAdmissionControllerUnderOverload(t *testing.T) {
 		orders := newOrderSource(5*int(float64(ordersPerSecond)/costFactor), 1, 1, 1000)
 		orders.costFactor = costFactor
 		result := simulate(orders)
-		if result.gate.EstimateCPUDelay() < tickInterval {
-			t.Errorf("the estimated delay is %v, although the queue is full", result.gate.EstimateCPUDelay())
+		if result.controller.EstimateCPUDelay() < tickInterval {
+			t.Errorf("the estimated delay is %v, although the queue is full", result.controller.EstimateCPUDelay())
 		}
 		if result.getUtilization() < 0.95 || result.longestBacklog > 4*targetDelay || orders.longestWait > maxWait+4*targetDelay {
 			t.Errorf("at %v times the estimated cost: utilization %.2f, CPU backlog %v, wait %v",
@@ -145,7 +145,7 @@ func TestAdmissionControllerUnderOverload(t *testing.T) {
 func TestOneAddressIsNotLimitedWhileThereIsRoom(t *testing.T) {
 	provider, others := newOrderSource(ordersPerSecond*6/10, 1, 1, 1), newOrderSource(ordersPerSecond*3/10, 100, 10_000, 1)
 	if simulate(provider, others); provider.rejectedCount > 0 || provider.longestWait > 2*tickInterval {
-		t.Errorf("%d orders were refused and one waited %v", provider.rejectedCount, provider.longestWait)
+		t.Errorf("%d orders were rejected and one waited %v", provider.rejectedCount, provider.longestWait)
 	}
 }
 
@@ -169,7 +169,7 @@ func TestGreedyClientsGetOnlyWhatIsLeft(t *testing.T) {
 		}
 		result := simulate(append(greedy, orders, handshakes)...)
 		if rejectedCount, wait := orders.rejectedCount+handshakes.rejectedCount, max(orders.longestWait, handshakes.longestWait); rejectedCount > 0 || wait > time.Second {
-			t.Errorf("beside client %d, %d orders and handshakes were refused and one waited %v", index, rejectedCount, wait)
+			t.Errorf("beside client %d, %d orders and handshakes were rejected and one waited %v", index, rejectedCount, wait)
 		}
 		if result.getUtilization() < 0.9 {
 			t.Errorf("beside client %d, the utilization is %.2f", index, result.getUtilization())
@@ -186,13 +186,13 @@ func TestProviderThatCompletesOrdersOutweighsClientsThatDoNot(t *testing.T) {
 			newGreedySource(20+network, Handshake, time.Millisecond), newGreedySource(30+network, Input, time.Millisecond))
 	}
 	if simulate(sources...); provider.rejectedCount > 0 {
-		t.Errorf("%d of the provider's orders were refused", provider.rejectedCount)
+		t.Errorf("%d of the provider's orders were rejected", provider.rejectedCount)
 	}
 
 	flood, others := newOrderSource(5*ordersPerSecond, 1, 1, 1000), newOrderSource(ordersPerSecond*6/10, 100, 10_000, 1)
 	flood.completesOrders = true
 	if simulate(flood, others); others.rejectedCount > 0 || others.longestWait > time.Second {
-		t.Errorf("beside a flood that completes its orders, %d were refused and one waited %v", others.rejectedCount, others.longestWait)
+		t.Errorf("beside a flood that completes its orders, %d were rejected and one waited %v", others.rejectedCount, others.longestWait)
 	}
 }
 
@@ -214,21 +214,21 @@ func TestLargeOrderDoesNotPostponeTheRequestsOfOthers(t *testing.T) {
 }
 
 func TestInputOfAnIssuingNetworkWaitsOnlyForOthersOrBeyondItsReward(t *testing.T) {
-	gate, issuing := NewController(1), Client{Network: 1}
+	controller, issuing := NewController(1), Client{Network: 1}
 	submit := func(client Client, kind Kind, cost time.Duration) Result {
-		return gate.Submit(&Work{Client: client, Kind: kind, Cost: cost}, ignoringWaiter{}, time.Unix(1e9, 0))
+		return controller.Submit(&Work{Client: client, Kind: kind, Cost: cost}, ignoringWaiter{}, time.Unix(1e9, 0))
 	}
 	submit(issuing, Request, time.Hour)
-	gate.ReportCompletion(issuing, time.Second)
+	controller.ReportCompletion(issuing, time.Second)
 	for index, expected := range []Result{Admitted, Admitted, Admitted, Queued} {
-		if verdict := submit(issuing, Input, time.Second); verdict != expected {
-			t.Errorf("payment %d has the verdict %d, expected %d", index, verdict, expected)
+		if result := submit(issuing, Input, time.Second); result != expected {
+			t.Errorf("payment %d has the result %d, expected %d", index, result, expected)
 		}
 	}
-	gate.ReportCompletion(issuing, time.Second)
+	controller.ReportCompletion(issuing, time.Second)
 	submit(Client{Network: 2}, Request, time.Millisecond)
-	if verdict := submit(issuing, Input, time.Second); verdict != Queued {
-		t.Errorf("beside another network the verdict is %d, expected %d", verdict, Queued)
+	if result := submit(issuing, Input, time.Second); result != Queued {
+		t.Errorf("beside another network the result is %d, expected %d", result, Queued)
 	}
 }
 
@@ -236,7 +236,7 @@ func TestFloodingAccountLosesOnlyItsOwnOrders(t *testing.T) {
 	flood, others := newOrderSource(5*ordersPerSecond, 1, 1, 1), newOrderSource(ordersPerSecond/2, 1, 1, 1000)
 	flood.newWork = func(uint64) Work { return Work{Client: Client{1, 0}, Cost: orderCost, IsOrder: true} }
 	if simulate(flood, others); others.rejectedCount > 0 {
-		t.Errorf("%d orders of other accounts at the same address were refused", others.rejectedCount)
+		t.Errorf("%d orders of other accounts at the same address were rejected", others.rejectedCount)
 	}
 }
 
@@ -286,19 +286,19 @@ func TestRevocationGoesAheadOfAStorm(t *testing.T) {
 	revocations := &source{rate: 3, newWork: func(uint64) Work { return Work{Client: Client{1, 1}, Kind: Priority, Cost: 600 * time.Microsecond} }}
 	simulate(revocations, newOrderSource(5*ordersPerSecond, 1, 100_000, 1))
 	if revocations.rejectedCount > 0 || revocations.longestWait > 0 {
-		t.Errorf("%d revocations were refused and one waited %v", revocations.rejectedCount, revocations.longestWait)
+		t.Errorf("%d revocations were rejected and one waited %v", revocations.rejectedCount, revocations.longestWait)
 	}
 }
 
 // countPriorityRequests returns how many consecutive requests keep their priority. confirms plays a request of the order's account.
-func countPriorityRequests(gate *Controller, confirms bool, getStep func(index int) Step) (count int) {
+func countPriorityRequests(controller *Controller, confirms bool, getStep func(index int) Step) (count int) {
 	for ; count < 5000; count++ {
 		work := Work{Client: Client{Network: 1}, Kind: Priority, Cost: 100 * time.Microsecond, Step: getStep(count)}
-		if gate.Submit(&work, ignoringWaiter{}, time.Unix(1e9, 0)); work.Kind != Priority {
+		if controller.Submit(&work, ignoringWaiter{}, time.Unix(1e9, 0)); work.Kind != Priority {
 			break
 		}
 		if confirms {
-			gate.ConfirmStep(&work)
+			controller.ConfirmStep(&work)
 		}
 	}
 	return count
@@ -307,12 +307,12 @@ func countPriorityRequests(gate *Controller, confirms bool, getStep func(index i
 func TestCreditOfAnOrderIsBoundedAndNeedsNoSharedState(t *testing.T) {
 	getSameStep := func(int) Step { return Step{Order: [16]byte{1}, Number: 2} }
 	getNewStep := func(index int) Step { return Step{Order: [16]byte{2}, Number: index} }
-	gate := NewController(1)
-	gate.GrantCredit([16]byte{1}, 2)
-	if count := countPriorityRequests(gate, false, getNewStep); count != int(allowanceBurst/(100*time.Microsecond)) {
+	controller := NewController(1)
+	controller.GrantCredit([16]byte{1}, 2)
+	if count := countPriorityRequests(controller, false, getNewStep); count != int(allowanceBurst/(100*time.Microsecond)) {
 		t.Errorf("%d requests for unknown orders went ahead, expected those of allowanceBurst", count)
 	}
-	if count := countPriorityRequests(gate, true, getSameStep); count != stepCredit {
+	if count := countPriorityRequests(controller, true, getSameStep); count != stepCredit {
 		t.Errorf("%d requests of an admitted order went ahead, expected %d", count, stepCredit)
 	}
 	if count := countPriorityRequests(NewController(1), true, getSameStep); count != 1+stepCredit {
@@ -329,29 +329,29 @@ func TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts(t *testing.T) {
 	result := simulate(orders, handshakes)
 	orders.admittedCount, handshakes.longestWait = 0, 0
 	for range 300 {
-		result.gate.ReportCongestion()
+		result.controller.ReportCongestion()
 		result.runFor(tickInterval)
 	}
-	if limit := int(330 * minBudget / orderCost); orders.admittedCount > limit || handshakes.longestWait > tickInterval || result.gate.EstimateCPUDelay() > 0 {
+	if limit := int(330 * minBudget / orderCost); orders.admittedCount > limit || handshakes.longestWait > tickInterval || result.controller.EstimateCPUDelay() > 0 {
 		t.Errorf("%d orders were admitted and a handshake waited %v, expected at most %d and %v", orders.admittedCount, handshakes.longestWait, limit, tickInterval)
 	}
-	if result.runFor(3 * time.Second); result.gate.IsOverloaded(Client{Network: 1}) {
-		t.Errorf("orders still wait, at a budget of %v", result.gate.backend.size)
+	if result.runFor(3 * time.Second); result.controller.IsOverloaded(Client{Network: 1}) {
+		t.Errorf("orders still wait, at a budget of %v", result.controller.backend.size)
 	}
 }
 
 func TestRunAdmitsWaitersAndRejectsThemAtItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		gate := NewController(1)
-		go gate.Run(ctx, func() {})
+		controller := NewController(1)
+		go controller.Run(ctx, func() {})
 		start := time.Now()
-		if !gate.Wait(&Work{Cost: initialBudget}) || !gate.Wait(&Work{Cost: time.Minute}) || time.Since(start) != tickInterval {
+		if !controller.Wait(&Work{Cost: initialBudget}) || !controller.Wait(&Work{Cost: time.Minute}) || time.Since(start) != tickInterval {
 			t.Errorf("expected an admission at once and one at the next tick, not after %v", time.Since(start))
 		}
 		time.AfterFunc(time.Second, cancel)
-		if gate.Wait(&Work{Cost: 1}) || time.Since(start) >= maxWait || !gate.Wait(&Work{Cost: 1}) {
-			t.Error("expected a refusal at the end of Run, and no wait after it")
+		if controller.Wait(&Work{Cost: 1}) || time.Since(start) >= maxWait || !controller.Wait(&Work{Cost: 1}) {
+			t.Error("expected a rejection at the end of Run, and no wait after it")
 		}
 	})
 }
@@ -359,7 +359,7 @@ func TestRunAdmitsWaitersAndRejectsThemAtItsEnd(t *testing.T) {
 func TestNetworksWithoutOrdersCauseLittleWaitForTheCPU(t *testing.T) {
 	orders := newOrderSource(ordersPerSecond/2, 100, 10_000, 1)
 	result := simulate(orders, newGreedySource(1, Request, 150*time.Microsecond), newGreedySource(2, Input, 200*time.Microsecond))
-	if delay := result.gate.cpu.meanDelay; delay > targetDelay/2 || orders.rejectedCount > 0 {
-		t.Errorf("the mean wait for the CPU is %v and %d orders were refused, expected at most %v and none", delay, orders.rejectedCount, targetDelay/2)
+	if delay := result.controller.cpu.meanDelay; delay > targetDelay/2 || orders.rejectedCount > 0 {
+		t.Errorf("the mean wait for the CPU is %v and %d orders were rejected, expected at most %v and none", delay, orders.rejectedCount, targetDelay/2)
 	}
 }
