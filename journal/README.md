@@ -138,6 +138,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The audit trail with several CAs, incidents and repeatable requests](audit-trail-review.md)
 - [Incidents: sets of serial numbers](incidents.md)
 - [The layout of the node](node-layout.md)
+- [The layout of the frontend](frontend-layout.md)
 
 ## Clients
 

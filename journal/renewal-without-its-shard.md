@@ -12,7 +12,7 @@ it died. The rest of the cluster receives the same messages in both, but one nee
 | The same on two shards, with either sufficient | On paper. The copies can disagree. |
 | Respond 409, after which lego and acmez order again without `replaces` | A false statement. |
 | Accept the order, and drop `replaces` from it | RFC 9773, Section 5: an accepted order MUST reflect it. |
-| Accept the order with the check of its identifiers alone, and without a claim or an exemption | Built, and kept in `experiments/uncheckedreplacement`. Its two tests passed; the scenario was not run on it. |
+| Accept the order with the check of its identifiers alone, and without a claim or an exemption | Built, and kept in `experiments/uncheckedreplacement` as a patch for commit a5a88d78. Its two tests passed; the scenario was not run on it. |
 | **503 until the shard returns** | Chosen. A failure may cost time, but not a right answer. |
 
 The built variant conforms to RFC 9773, where those checks are a SHOULD, and gives a client nothing that an order without `replaces` lacks. But a dead shard would change the response to a second or foreign replacement
