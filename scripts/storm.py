@@ -203,11 +203,17 @@ mirrors = {format_nodes("mirror", format_mirror)}
     def start_node(self, node):
         self.start_process(node.name, self.arguments.programs / "mtca", "serve", "--config", self.node_directory / node.name / "node.toml")
 
+    def rename_histories(self, pattern):
+        """Frees the names for a new process. The check needs the histories of earlier ones too."""
+        for path in self.directory.glob(f"history/{pattern}"):
+            path.rename(path.with_name(f"before-{time.time_ns()}-{path.name}"))
+
     def start(self):
         """Start the nodes that are not running, and wait until each is ready and its group's WAL archive is complete."""
         for node in self.local_nodes:
             self.start_node(node)
-            if node.name.startswith("mirror"):
+            if node.name.startswith("mirror") and not self.find_process(f"proxy-{node.name}"):
+                self.rename_histories(f"{node.name}.*")
                 self.start_process(f"proxy-{node.name}", self.arguments.programs / "mtca-sim", "record-mirror", "--name", node.name, "--history", self.directory / "history",
                                    "--listen", f"{node.host}:{node.port}", "--mirror", f"http://{node.host}:{node.port + 2}")
         for node in self.local_nodes:
@@ -225,8 +231,7 @@ mirrors = {format_nodes("mirror", format_mirror)}
         start_time = arguments.start_at + arguments.warm_up
         for name in "load.json", "machine.json":
             (self.directory / name).unlink(missing_ok=True)
-        for path in self.directory.glob("history/clients-*"):  # The check needs the histories of earlier runs too.
-            path.rename(path.with_name(f"before-{arguments.start_at}-{path.name}"))
+        self.rename_histories("clients-*")
         tasks = [lambda: self.measure_machine(start_time, start_time + arguments.duration)]
         tasks += [lambda fault=fault: self.inject_fault(start_time, fault) for fault in arguments.kill]
         if self.host in generators:
