@@ -84,7 +84,7 @@ func listMutations() []mutation {
 			raftTests, "TestSnapshotIsNotMixed", "has commands",
 		},
 		{
-			"missing Raft fsync", "raftgroup/wal/writer.go", "return w.file.SyncData()", "return nil", ".", "TestSeeds", "I[157] violated",
+			"missing Raft fsync", "raftgroup/wal/writer.go", "return w.file.SyncData()", "return nil", raftTests, "TestGroupKeepsCommandsAcrossPowerLoss", "but acknowledged",
 		},
 	}
 }
@@ -122,7 +122,7 @@ func listTimeMutations() []mutation {
 		{"no new era", shardTime, "l.stampTime.Sub(now) > state.MaxTimeFreeze", "false", shardTests, "TestIssuanceResumes", "expected pending"},
 		{"stored server error as the answer", "api/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
 		{"null entries forgotten early", "sequencer/state/landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
-		{"batch records deleted early", "sequencer/state/landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", ".", "TestAgingSeeds", "retention violated"},
+		{"batch records deleted early", "sequencer/state/landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", sequencerTests, "TestBatchRecordsOutlastTheirOrders", "have expired 10 days after"},
 		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
 	}
 }
