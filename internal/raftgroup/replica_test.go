@@ -107,7 +107,7 @@ func TestSlowDisksStillElectALeader(t *testing.T) {
 	g.commit(2)
 }
 
-func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+func TestLeaderWithStalledDiskTransfersLeadership(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, _ := g.splitRoles()
 	leader.WorkLatency = time.Hour
