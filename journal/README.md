@@ -16,6 +16,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Copying the log to readers and replicas](log-copy.md)
 - [Changing the log's URL](log-url.md)
 - [Layout of the tile store](tile-store-layout.md)
+- [The layout of the shard, the tile store, the reader and the mirror](storage-layout.md)
 - [Compression of entry bundles](tile-store-compression.md)
 - [Archiving and pruning](tile-store-archive.md)
 - [Deletion waits for running time](running-time.md)
