@@ -18,3 +18,8 @@ The smallest cluster that answers it is the 200 server cores themselves, and the
 | Generators; the monitor and stale clients | 4 x 8 and 19 x 6; 1 x 2 | 110; 1 |
 
 Three of the generators' machines first create the population, before the others exist. I expect the frontends to saturate near 42,000/s. The cluster file therefore lists 9 more, whose machines are added only if a short run shows that.
+
+## The second question
+Two short runs showed that these 200 cores deliver about 25,000/s, and that more frontends alone would not reach 50,000/s, because the shards' machines are then full too. So: does the design reach 50,000/s at all,
+with its faults, and on how many cores? Two earlier extrapolations were wrong by a factor of two, and the last cluster for this rate collapsed, so it has to be measured. The machines' sizes are fixed, and
+their addresses are in the population, so that takes a second cluster. The first is released after one run with faults at the rate that it sustains.
