@@ -274,7 +274,7 @@ func (v *logView) checkCurrent() error {
 	case v.minimumSizeError != nil:
 		return newStatusError(http.StatusServiceUnavailable, "catching up after a restart: %v", v.minimumSizeError)
 	case v.isIncomplete:
-		return newStatusError(http.StatusServiceUnavailable, "catching up after damage to storage: %d of %d entries are present",
+		return newStatusError(http.StatusServiceUnavailable, "catching up after corruption of storage: %d of %d entries are present",
 			v.storage.store.Size(), v.cosigned.Size)
 	}
 	return nil

@@ -75,7 +75,7 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 		if isAllowed && (hasResponse(root) || hasResponse(local)) {
 			usable = append(usable, server)
 		} else if slices.Contains(*c.servers.Load(), server) && c.ctx.Err() == nil {
-			logger.Error("the resolver does not validate DNSSEC, and is not used until it does", "resolver", server, "error", root.err)
+			logger.Error("the resolver is not used until it responds and validates DNSSEC", "resolver", server, "error", root.err)
 		}
 	}
 	c.servers.Store(&usable)
