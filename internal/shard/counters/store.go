@@ -48,8 +48,6 @@ func (s *store) convertTime(shardTime time.Time) time.Duration {
 }
 
 func (s *store) setTime(batch *writebuffer.Buffer, shardTime time.Time) {
-	s.sweepCount++
-	s.partitions[s.sweepCount].sweep(s.now)
 	if stepBack := s.now - (time.Duration(shardTime.Unix())*time.Second + s.offset); stepBack > 0 {
 		s.offset += stepBack
 		batch.Set([]byte{s.prefix}, binary.BigEndian.AppendUint64(nil, uint64(s.offset)))

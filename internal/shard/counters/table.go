@@ -41,7 +41,14 @@ func (t *Table) Load(reader writebuffer.Reader, prefix byte, shardTime time.Time
 
 // SetTime sets the time of the following changes. After a step back, every record keeps its remaining lifetime.
 func (t *Table) SetTime(batch *writebuffer.Buffer, shardTime time.Time) {
+	previous := t.now
 	t.setTime(batch, shardTime)
+	// Each read that arrives before the time command of its second is applied proposes another one, so most calls repeat the time.
+	if t.now == previous {
+		return
+	}
+	t.sweepCount++
+	t.partitions[t.sweepCount].sweep(previous)
 	for eventID, reservation := range t.reservations {
 		if reservation.expiry <= t.now {
 			t.forgetReservation(eventID, reservation)

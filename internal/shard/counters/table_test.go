@@ -242,6 +242,16 @@ func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
 	}
 }
 
+func TestOnlyALaterTimeStartsASweep(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []time.Duration{time.Second, 0, 0, -time.Minute, 0, time.Second} {
+		f.advanceTime(step)
+	}
+	if f.table.sweepCount != 2 {
+		t.Errorf("%d partitions were swept, expected one for each of the 2 steps forward", f.table.sweepCount)
+	}
+}
+
 // A replica that restarts at random times must agree with one that does not.
 func TestRestartsChangeNoResult(t *testing.T) {
 	steady, restarted, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(2, 2))
