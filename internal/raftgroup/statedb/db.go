@@ -65,7 +65,9 @@ func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
 	if config.IsBuffered {
 		options.CacheSize = 48 << 20 // The buffer's two layers are outside the cache, and only scans use it.
 		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
-		options.LBaseMaxBytes = 32 << 20
+		// Each compaction of level 0 rewrites the rate limit counters of the whole base level, so that level is small, and
+		// level 0 collects 8 overlapping flushes, half of the threshold (journal/long-running-shards.md).
+		options.LBaseMaxBytes, options.L0CompactionThreshold = 8<<20, 16
 		options.MaxOpenFiles = 16_000
 		options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 2<<10, 4<<10 // A point read of a small record is a third faster.
 	}
