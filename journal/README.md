@@ -69,6 +69,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 ## Shards
 
 - [A shard's store for an aged population](shard-store.md)
+- [A shard's cost grew with the length of a run](long-running-shards.md)
 - [The state of a shard](shard-state.md)
 - [A shard without compaction](shard-storage.md) †
 - [Retiring a shard or a frontend](shard-retirement.md) †
