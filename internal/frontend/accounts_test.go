@@ -1,9 +1,12 @@
 package frontend
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
@@ -96,4 +99,32 @@ func TestCachedAccountYieldsToAnotherWithTheSameVersion(t *testing.T) {
 	}
 	testutil.RequireNoError(t, first.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil))
 	checkProblem(t, second.setContact(owner, "second"), acme.Unauthorized)
+}
+
+func TestRequestsOfAnAccountShareOneRead(t *testing.T) {
+	first, second := startNodes(t, 1)
+	id, _ := first.urls.parseAccount(first.registerAccount(generateKey()).URL)
+	isRead, mayReply := make(chan struct{}), make(chan struct{})
+	second.shards[0].interceptOnce(shardapi.GetAccount.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		close(isRead)
+		<-mayReply
+		return forward()
+	})
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer close(mayReply)
+	reader.Go(func() {
+		if found, _, err := second.store.GetWithLease(id, time.Hour, time.Minute); found == nil {
+			t.Errorf("the first read failed with %v", err)
+		}
+	})
+	<-isRead
+
+	if _, _, err := second.store.GetWithLease(id, time.Hour, 100*time.Millisecond); !errors.Is(err, rpc.ErrUnavailable) {
+		t.Errorf("a concurrent request ended with %v, expected it to wait for the first read until its timeout", err)
+	}
+	callTime := time.Now()
+	if found, startTime, err := second.store.GetWithLease(id, 0, time.Minute); found == nil || startTime.Before(callTime) {
+		t.Errorf("a request for a new lease got one from %v with the error %v, expected its own read", startTime, err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,11 +46,18 @@ type Store struct {
 	view   *cluster.View
 	logger *slog.Logger
 	leases *otter.Cache[shardapi.AccountID, *Lease]
+
+	mutex sync.Mutex
+	// pendingReads has the latest read in progress that fetchLease has started for each account.
+	pendingReads map[shardapi.AccountID]*pendingRead
 }
 
 // NewStore returns a store without leases.
 func NewStore(view *cluster.View, logger *slog.Logger) *Store {
-	return &Store{view: view, logger: logger, leases: otter.Must(&otter.Options[shardapi.AccountID, *Lease]{MaximumSize: maxCachedAccounts})}
+	return &Store{
+		view: view, logger: logger, leases: otter.Must(&otter.Options[shardapi.AccountID, *Lease]{MaximumSize: maxCachedAccounts}),
+		pendingReads: make(map[shardapi.AccountID]*pendingRead),
+	}
 }
 
 // FindLease returns the cached lease on the account id, which may have expired.
@@ -65,8 +73,9 @@ func (s *Store) GetLeased(ctx *call.Context, id shardapi.AccountID, lease *Lease
 		lease, _ = s.leases.GetIfPresent(id)
 	}
 	if !lease.covers(id, ctx.StartTime) {
-		fetched, err := s.Fetch(id, ctx.GetTimeout())
-		return fetched, true, err
+		callTime := time.Now()
+		fetched, startTime, err := s.fetchLease(id, ctx.StartTime.Add(-shardapi.AccountLease), ctx.GetTimeout())
+		return fetched, !startTime.Before(callTime), err
 	}
 	if ctx.StartTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
 		// After a failure the lease expires, and the next request reports the error.
@@ -81,9 +90,7 @@ func (s *Store) GetWithLease(id shardapi.AccountID, maxAge, timeout time.Duratio
 	if lease, found := s.leases.GetIfPresent(id); found && time.Since(lease.startTime) < maxAge {
 		return lease.account, lease.startTime, nil
 	}
-	startTime := time.Now()
-	fetched, err := s.Fetch(id, timeout)
-	return fetched, startTime, err
+	return s.fetchLease(id, time.Now().Add(-maxAge), timeout)
 }
 
 // Fetch returns the current version of the account, or nil if it does not exist.
