@@ -167,6 +167,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The storm mix on separate machines](storm-mix.md) †
 - [Rehearsing the renewal storm](storm-rehearsal.md)
 - [The renewal storm on separate machines](renewal-storm.md)
+- [A shard that fell behind once never caught up](shard-overload.md)
 - [The renewal storm on 8 cores](eight-cores.md)
 
 ## Tests and reviews

@@ -13,7 +13,7 @@ import (
 // Loop serializes callbacks. Its methods may be called from any goroutine and never block.
 type Loop interface {
 	Clock
-	// Monotonic returns the time since an arbitrary instant. It never decreases.
+	// Monotonic returns the time since an arbitrary instant. It never decreases. Any goroutine may call it.
 	Monotonic() time.Duration
 	// Post runs callback on the loop, after every callback posted earlier.
 	Post(callback func())

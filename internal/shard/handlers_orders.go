@@ -30,7 +30,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 	}
 	request.Limits, request.IsMissingEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
 	now, started := s.loop.Now(), s.state.GetMetadata().Layout
-	s.reads.queueRead(&s.reads.pointReads, func(reader writebuffer.Reader) error {
+	s.reads.queueNewOrderRead(s.queueDelay, func(reader writebuffer.Reader) error {
 		err := s.state.Renewals.ReadHistory(reader, request, now)
 		// Once the state has a layout, no command writes an earlier mark, so the result is valid for every replica.
 		if err == nil && request.Replaced != nil && started != nil {
@@ -40,6 +40,9 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 		}
 		return errors.Join(err, s.state.Controls.FindReusable(reader, order, now))
 	}, func(err error) {
+		if errors.Is(err, errReadExpired) {
+			s.metrics.shed.Inc()
+		}
 		if err == nil && request.Predecessor != nil && request.Replaced == nil {
 			err = deniedError{}
 		}

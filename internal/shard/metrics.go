@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer, now time.Time) *metrics {
 			Name: "mtca_shard_rejected_entries_total", Help: "Entries for which the log contains another leaf, so that the order failed.",
 		}),
 		shed: factory.NewCounter(prometheus.CounterOpts{
-			Name: "mtca_shard_shed_requests_total", Help: "New orders and finalizations rejected because of the backlog.",
+			Name: "mtca_shard_shed_requests_total", Help: "New orders and finalizations rejected because of the backlog, or of a slow disk.",
 		}),
 		// Only a shard knows when an order becomes valid. The name is the one that users' queries have.
 		issuanceDuration: factory.NewHistogram(prometheus.HistogramOpts{

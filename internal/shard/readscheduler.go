@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
@@ -16,14 +17,20 @@ import (
 const (
 	// maxQueuedOrderReads leaves most of maxQueuedCount to other requests.
 	maxQueuedOrderReads = maxQueuedCount / 4
-	// A goroutine runs up to maxBatchReads, which take under a millisecond from the page cache. With maxRunningBatches, a
-	// disk that takes 0.2 ms for a read serves 80,000 a second.
-	maxBatchReads, maxRunningBatches = 32, 16
+	// A goroutine runs a batch of reads in sequence, each of which may wait for the disk several times. maxRunningBatches
+	// of one queue saturate a solid-state disk.
+	minBatchReads, maxRunningBatches = 8, 16
+	// maxNewOrderWait is how long a new order may wait for the loop and the disk. It is half of an attempt's timeout: with longer
+	// waits, a shard works only for callers that have given up, and their repetitions keep its queue full (journal/shard-overload.md).
+	maxNewOrderWait = 1500 * time.Millisecond
 	// maxPrefetchBacklog is the length of a queue from which a replica prefetches no order.
 	maxPrefetchBacklog = 1024
 )
 
-var errStateReplaced = fmt.Errorf("%w: the replica has reloaded its state", rpc.ErrUnavailable)
+var (
+	errStateReplaced = fmt.Errorf("%w: the replica has reloaded its state", rpc.ErrUnavailable)
+	errReadExpired   = fmt.Errorf("%w: a new order has waited for its reads for over %v", rpc.ErrOverloaded, maxNewOrderWait)
+)
 
 // queuedRead belongs to a request that has passed its linearizable read or its command, or that prepares a command.
 type queuedRead struct {
@@ -31,6 +38,8 @@ type queuedRead struct {
 	read  func(*writebuffer.Buffer) error
 	done  func(error) // runs on the loop
 	err   error
+	// deadline is the monotonic time after which the read fails instead of starting, unless it is 0.
+	deadline time.Duration
 }
 
 // readQueue runs reads off the loop, because each may wait for the disk. They complete in any order.
@@ -45,8 +54,8 @@ type readScheduler struct {
 	loop    eventloop.Loop
 	replica *raftgroup.Replica
 	state   *state.State
-	// Older orders have their own queue, so that they delay no step of a new one.
-	pointReads, orderReads readQueue
+	// New orders and older ones have their own queues, so that they delay no step of an order in progress.
+	pointReads, newOrderReads, orderReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for a read. Any goroutine may use it.
 	queuedCount atomic.Int64
 }
@@ -56,9 +65,20 @@ func (r *readScheduler) queueRead(queue *readQueue, read func(writebuffer.Reader
 	r.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }, done)
 }
 
+// queueNewOrderRead is queueRead for an order that has already waited for elapsed. It rejects the order after maxNewOrderWait.
+func (r *readScheduler) queueNewOrderRead(elapsed time.Duration, read func(writebuffer.Reader) error, done func(error)) {
+	readLatest := func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }
+	r.appendRead(&r.newOrderReads, queuedRead{read: readLatest, done: done, deadline: r.loop.Monotonic() - elapsed + maxNewOrderWait})
+}
+
 func (r *readScheduler) queueBufferRead(queue *readQueue, read func(*writebuffer.Buffer) error, done func(error)) {
+	r.appendRead(queue, queuedRead{read: read, done: done})
+}
+
+func (r *readScheduler) appendRead(queue *readQueue, added queuedRead) {
 	r.queuedCount.Add(1)
-	queue.reads = append(queue.reads, queuedRead{state: r.replica.ShareState(), read: read, done: done})
+	added.state = r.replica.ShareState()
+	queue.reads = append(queue.reads, added)
 	if !queue.isScheduled {
 		queue.isScheduled = true
 		r.loop.Post(func() { // This follows the other requests of the same frame or Raft entry.
@@ -68,15 +88,21 @@ func (r *readScheduler) queueBufferRead(queue *readQueue, read func(*writebuffer
 	}
 }
 
+// startReads gives each batch its share of queue. The next batch starts only on the loop, so with a fixed size, a busy loop would limit the rate of reads.
 func (r *readScheduler) startReads(queue *readQueue) {
+	batchSize := max(len(queue.reads)/maxRunningBatches+1, minBatchReads)
 	for ; len(queue.reads) > 0 && queue.runningCount < maxRunningBatches; queue.runningCount++ {
-		batch := queue.reads[:min(len(queue.reads), maxBatchReads)]
+		batch := queue.reads[:min(len(queue.reads), batchSize)]
 		if queue.reads = queue.reads[len(batch):]; len(queue.reads) == 0 {
 			queue.reads = nil
 		}
 		r.loop.Go(func() {
 			for i := range batch {
-				batch[i].err = batch[i].state.ReadBuffered(batch[i].read)
+				if read := &batch[i]; read.deadline != 0 && r.loop.Monotonic() > read.deadline {
+					read.err = errReadExpired
+				} else {
+					read.err = read.state.ReadBuffered(read.read)
+				}
 			}
 		}, func() {
 			r.queuedCount.Add(-int64(len(batch)))
@@ -95,7 +121,7 @@ func (r *readScheduler) checkRead(completed *queuedRead) error {
 	switch {
 	case completed.state != r.replica.ShareState():
 		return errStateReplaced
-	case errors.Is(completed.err, rpc.ErrUnavailable): // The database is closed.
+	case errors.Is(completed.err, rpc.ErrUnavailable), errors.Is(completed.err, errReadExpired): // The former means that the database is closed.
 		return completed.err
 	}
 	return reportReadError(r.replica, completed.err)

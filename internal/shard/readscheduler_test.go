@@ -2,12 +2,15 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
@@ -38,5 +41,59 @@ func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
 		if f.shard.state.Orders.IsCached(order.ID) { // Every read on the loop fills the cache.
 			t.Errorf("order %v was read on the loop", order.ID)
 		}
+	}
+}
+
+// slowLoop lets simulated time pass within the work of Go, and delays each completion by loopDelay, as a busy loop does.
+type slowLoop struct {
+	eventloop.Loop
+	loopDelay, workTime time.Duration
+}
+
+func (l *slowLoop) Monotonic() time.Duration { return l.Loop.Monotonic() + l.workTime }
+
+func (l *slowLoop) Go(work, done func()) {
+	work()
+	l.After(l.workTime+l.loopDelay, done)
+	l.workTime = 0
+}
+
+func TestReadsOfNewOrdersKeepTheirThroughputAndEndInTime(t *testing.T) {
+	const rate, duration = 8000, 10 * time.Second
+	for _, test := range []struct {
+		name                string
+		readTime, loopDelay time.Duration
+		expectedRate        int
+	}{
+		{"busy loop", 100 * time.Microsecond, 200 * time.Millisecond, rate},
+		{"slow disk", 4 * time.Millisecond, time.Millisecond, maxRunningBatches * 250},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t)
+			loop := &slowLoop{Loop: f.shard.loop, loopDelay: test.loopDelay}
+			f.shard.reads.loop = loop
+			var readCount int
+			var maxDelay time.Duration
+			for range rate * duration / time.Second {
+				startTime := loop.Monotonic()
+				f.shard.reads.queueNewOrderRead(0, func(writebuffer.Reader) error {
+					loop.workTime += test.readTime
+					return nil
+				}, func(err error) {
+					maxDelay = max(maxDelay, loop.Monotonic()-startTime)
+					if err == nil {
+						readCount++
+					} else if !errors.Is(err, rpc.ErrOverloaded) {
+						t.Fatalf("a read failed with %v, expected an overload", err)
+					}
+				})
+				f.environment.Run(time.Second / rate)
+			}
+			f.environment.Run(time.Minute)
+			if expected := test.expectedRate * int(duration/time.Second); readCount < expected || maxDelay > maxNewOrderWait*3/2 {
+				t.Errorf("%d reads succeeded and one took %v, expected at least %d and about %v", readCount, maxDelay, expected, maxNewOrderWait)
+			}
+			f.createOrder("a.test") // An expired read is no fault of the disk.
+		})
 	}
 }
