@@ -73,7 +73,7 @@ The roles' figures are medians. The same version differs by up to 12% between se
   ratio is probably higher: the frontends' 2,200 µs dilute it, all files were in the page cache, and three replicas shared each page. No node exceeded 1,007 MiB, and the whole cluster was ready within 2.4 s.
 - **Readers** cost 620 to 710 µs at either size, because a random certificate is in no cache of theirs even among 100,000.
 
-One run of `mtca-sim endpoints` on the 10 million of series 3. [performance.md](../docs/performance.md#other-endpoints) has all rows of 54bb8f8.
+One run of `mtca-sim endpoints` on the 10 million of series 3. [earlier-figures.md](earlier-figures.md#other-endpoints) has all rows of 54bb8f8.
 
 | Endpoint | Offered/s | 72de1a0: p50 ms | CPU above idle, µs | 54bb8f8: p50 ms | CPU above idle, µs |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 A model-labelled check, by a model that wrote none of the code. It reviewed the day's changes to tests and to the load generator, listed
 the promises of the manual in [guarantees.md](../docs/concepts/guarantees.md), and recorded histories under faults with new seeds. The figures are in
-[performance.md](../docs/performance.md#faults-under-load). The runs on one machine used aa9c376; the separate machines and the simulation
+[earlier-figures.md](earlier-figures.md#faults-under-load). The runs on one machine used aa9c376; the separate machines and the simulation
 used 046dc96, which adds one read path to the shard.
 
 ## Changes to tests

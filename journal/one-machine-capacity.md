@@ -2,7 +2,7 @@
 
 **Problem.** At 11,000/s, 2 of 3 runs missed 4 to 6% of their orders during a stall of about a second, of unknown cause.
 That build took 1,244 to 1,474 µs per certificate, before the [frontend's second pass](frontend-speed.md#second-pass). The
-method is that of [docs/performance.md](../docs/performance.md#issuance-on-one-machine).
+method is that of [earlier-figures.md](earlier-figures.md#issuance-on-one-machine).
 
 ## The generator stopped its own responder
 

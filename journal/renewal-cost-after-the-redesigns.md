@@ -1,6 +1,6 @@
 # What the redesigns gain together
 
-One comparison of 27178a7 with the second release, on 10 million certificates. [docs/performance.md](../docs/performance.md#the-renewal-storm) had its three alternating runs. The medians, in µs per certificate:
+One comparison of 27178a7 with the second release, on 10 million certificates. [earlier-figures.md](earlier-figures.md#the-renewal-storm) had its three alternating runs. The medians, in µs per certificate:
 
 | Part | 72de1a0 | 27178a7 | Budget |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Runs under load before and after the fixes of admission
 
-The method is that of [performance.md](../docs/performance.md#one-machine). **The machine was not quiet**, and its time allowed three runs only of the shorter scenarios. Every run recovered,
+The method is that of [earlier-figures.md](earlier-figures.md#one-machine). **The machine was not quiet**, and its time allowed three runs only of the shorter scenarios. Every run recovered,
 gave no wrong answer, and passed each history check but `latency`. "Relay" is 2755d8b with [the readers' relay](fixes/overload/cut-off-frontend-made-orders-late.md), and "gate" is
 32bbff7 before its last rebases.
 
@@ -31,5 +31,5 @@ The 69.5% could have been a regression. Builds therefore took turns with 900 ord
 
 ## Three runs each on c641bcf
 
-[performance.md](../docs/performance.md#one-machine) has the figures. The machine was busier than above, with a load average of 47 to 465, and the measured capacity varied between 769 and 1,699/s.
+[earlier-figures.md](earlier-figures.md#one-machine) has the figures. The machine was busier than above, with a load average of 47 to 465, and the measured capacity varied between 769 and 1,699/s.
 Most results are worse. The cause was not established: the two series were not run alternately, and no quiet machine was available. Every run recovered, gave no wrong answer, and passed each history check but `latency`.

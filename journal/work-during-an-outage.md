@@ -91,6 +91,6 @@ That start had been stored after 0.5 s already, so the request now responds with
 
 ## The held polls on a quiet machine
 
-[Performance](../docs/performance.md#one-machine) has the runs. After a pause of the sequencers for 15 s the backlog is gone in 14 to 17 s. In the storm's cut of 10 s at 400 orders/s, the slowest order took 18 s and none timed out.
+[Performance](earlier-figures.md#one-machine) has the runs. After a pause of the sequencers for 15 s the backlog is gone in 14 to 17 s. In the storm's cut of 10 s at 400 orders/s, the slowest order took 18 s and none timed out.
 The earlier rule, on a busy machine at 500/s, had 2,073 orders beyond 15 s. `mirror-backlog` still has no margin: two runs at 420 orders/s had 99.99%, those at 630 and 670 had 99.5 and 98.8%, and one at 880 refused requests.
 I did not alternate it with the earlier rule, so the held polls' share in that is unknown.
