@@ -163,6 +163,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Figures from 58bd425 to 782cc01](earlier-figures.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
 - [What the redesigns gain together](renewal-cost-after-the-redesigns.md)
+- [What the lower latency costs](cost-of-low-latency.md)
 - [Runs under load before and after the fixes of admission](runs-under-load.md)
 - [The storm on separate machines](storm.md)
 - [The storm mix on separate machines](storm-mix.md) †

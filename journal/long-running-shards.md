@@ -46,7 +46,20 @@ The price is that a deleted range can wait for 8 flushes instead of 2 until a co
 ## Repeated time commands
 
 A read needs the time command of its second. Each read that arrives before that command is applied proposes another one, and for each every replica swept one of the 256 partitions of the counters and scanned
-all reservations. That was 2.7% of the shards' profiles in the storm, on their event loops. Both now run only when the time advances. With 3 million counters and 200 commands for one second, they take 0.08, 0.06 and 0.05 ms
+all reservations. That was 2.7% of the shards' profiles in the storm, and it runs on their event loops. A slow loop applies the first command later, and so gets more of them. Both now run only when the time advances. With 3 million counters and 200 commands for one second, they take 0.08, 0.06 and 0.05 ms
 instead of 29, 19 and 28, in alternating runs.
 
 Letting those reads share one command would also save its encoding. But a read that arrives after the proposal still needs its own confirmation of the leader, so it would wait twice. That was not built.
+
+## Both changes in a storm
+
+Two clusters with one shard ran side by side on 8 cores each of a contended 32-core AMD EPYC, at 1,600 renewals/s for 230 s, from a population of 450,000 and without hanging sites. This is one pair.
+
+| Version | Shards, µs | Frontends, µs | All, µs | p50, s | p99, s |
+|---|---|---|---|---|---|
+| Before | 533 | 1,663 | 2,518 | 0.97 | 5.81 |
+| After | 499 | 1,625 | 2,449 | 0.94 | 5.75 |
+
+The frontends had the same code, so 2 of the shards' 6% may be the cores. No run of 10 minutes was repeated.
+
+**A wrong start.** I first profiled runs of 10 s, in which compactions have 1 to 2.5%, and found nothing to remove: [cost-of-low-latency.md](cost-of-low-latency.md).
