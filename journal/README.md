@@ -108,6 +108,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Admission control](admission-control.md)
 - [Overload that outlasts its cause](sustained-overload.md)
 - [Overload by clients with a connection for each order](overload-with-new-connections.md)
+- [The batch period during a backlog](batch-period-in-a-backlog.md)
 - [Orders during an outage of the log](work-during-an-outage.md)
 - [Blocked keys during an outage of the sequencer](blocked-keys-during-an-outage.md)
 - [Draining a backlog, and the price of refusing](backlog.md)

@@ -60,11 +60,13 @@ func (t *commonShareTable) removeNetwork(index, network uint64) {
 func (t *commonShareTable) selectTargetDelay(elapsed time.Duration) time.Duration {
 	t.recentCost /= 1 + elapsed.Seconds()
 	t.recentCommonCost /= 1 + elapsed.Seconds()
-	if t.recentCommonCost > minCommonFraction*t.recentCost {
+	if t.isInUse() {
 		return commonTargetDelay
 	}
 	return targetDelay
 }
+
+func (t *commonShareTable) isInUse() bool { return t.recentCommonCost > minCommonFraction*t.recentCost }
 
 // selectShare returns the client whose turns work uses while it waits.
 func (c *Controller) selectShare(work *Work, now time.Time) Client {

@@ -436,6 +436,14 @@ func (c *Controller) IsOverloaded(client Client) bool {
 	return requests.getNetworkSize(client) > 0 || int64(requests.countNetworks()) > c.queueLength/4
 }
 
+// IsShedding reports whether requests or handshakes are being rejected in a lasting overload. It is false while the
+// common share is in use, because the other networks then have all the CPU time that they need.
+func (c *Controller) IsShedding(now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return (c.isRejecting(now) || now.Sub(c.pacer.lastRejectionTime) < overloadTime) && !c.commonShare.isInUse()
+}
+
 // EstimateCPUDelay returns how long the budget needs to admit all waiters, or 0 if they wait for a backend.
 func (c *Controller) EstimateCPUDelay() time.Duration {
 	c.mutex.Lock()

@@ -142,6 +142,27 @@ func TestAdmissionControllerUnderOverload(t *testing.T) {
 	}
 }
 
+func TestControllerShedsOnlyWhileItRejectsOrdinaryClients(t *testing.T) {
+	overload := newOrderSource(5*ordersPerSecond, 1, 1, 1000)
+	overload.completesOrders = true
+	_, _, _, newConnections := simulateNewConnections(1, 0)
+	for name, test := range map[string]struct {
+		result   *simulation
+		expected bool
+	}{
+		"peak load":         {simulate(newOrderSource(ordersPerSecond*8/10, 100, 10_000, 1)), false},
+		"greedy requests":   {simulate(newOrderSource(ordersPerSecond/2, 100, 10_000, 1), newGreedySource(1, Request, orderCost)), false},
+		"greedy handshakes": {simulate(newOrderSource(ordersPerSecond/2, 100, 10_000, 1), newGreedySource(1, Handshake, orderCost)), false},
+		"pooled orders":     {simulate(overload), true},
+		"new connections":   {newConnections, true},
+	} {
+		controller, now := test.result.controller, test.result.now
+		if during, after := controller.IsShedding(now), controller.IsShedding(now.Add(overloadTime)); during != test.expected || after {
+			t.Errorf("%s: IsShedding is %t during the load and %t after it, expected %t and false", name, during, after, test.expected)
+		}
+	}
+}
+
 func TestOneAddressIsNotLimitedWhileThereIsRoom(t *testing.T) {
 	provider, others := newOrderSource(ordersPerSecond*6/10, 1, 1, 1), newOrderSource(ordersPerSecond*3/10, 100, 10_000, 1)
 	if simulate(provider, others); provider.rejectedCount > 0 || provider.longestWait > 2*tickInterval {

@@ -106,6 +106,20 @@ func TestPostponedPollsAreSpreadOverAPeriodThatGrowsWithTheStall(t *testing.T) {
 	}
 }
 
+func TestBacklogLastsUntilThePostponedOrdersHaveReturned(t *testing.T) {
+	t.Parallel()
+	frontend, post := startBacklogFrontend(t, manyPolls, shardapi.Backlog{StallTime: time.Hour})
+	startTime := time.Now()
+	if frontend.HasBacklog(startTime) {
+		t.Error("HasBacklog is true before an order was postponed")
+	}
+	post(newOrderPath(), "")
+	const period = 24 * time.Second
+	if before, after := frontend.HasBacklog(startTime.Add(period-time.Second)), frontend.HasBacklog(time.Now().Add(period)); !before || after {
+		t.Errorf("HasBacklog is %t before the end of the poll period and %t after it, expected true and false", before, after)
+	}
+}
+
 func TestOrderEndsWithTheStallWhileFewPollsAreDelayed(t *testing.T) {
 	t.Parallel()
 	for stallTime, delayedCount := range map[time.Duration]int64{3 * time.Second: manyPolls, 12 * time.Second: 2000, time.Hour: 200} {

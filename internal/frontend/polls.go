@@ -74,6 +74,8 @@ type pollScheduler struct {
 	schedule pollSchedule
 	// delayedPollCount is the number of polls in orders.Service.WaitForResult.
 	delayedPollCount atomic.Int64
+	// postponementEnd is when the poll period of the last postponed order ends, or nil.
+	postponementEnd atomic.Pointer[time.Time]
 }
 
 // selectPollPeriod returns the seconds between two polls of the order of state, or 0 if its polls are delayed.
@@ -110,7 +112,15 @@ func (p *pollScheduler) schedulePoll(state *shardapi.OrderState) int {
 	now := time.Now()
 	seconds := period - (now.Unix()+int64(binary.BigEndian.Uint16(state.Order.ID[12:])))%period
 	p.schedule.setDueTime(state.Order.ID, now.Add(time.Duration(seconds)*time.Second))
+	p.postponementEnd.Store(new(now.Add(time.Duration(period) * time.Second)))
 	return int(seconds)
+}
+
+// HasBacklog reports whether postponed orders have yet to return, or the frontend rejects work in a lasting overload.
+// Its throughput then matters more than the latency of a call.
+func (f *Frontend) HasBacklog(now time.Time) bool {
+	postponementEnd := f.orderHandler.polls.postponementEnd.Load()
+	return postponementEnd != nil && now.Before(*postponementEnd) || f.controller.IsShedding(now)
 }
 
 // rejectForFullBacklog allocates nothing, like rejectOverloaded.

@@ -33,6 +33,12 @@ func NewDialer(getTLSConfig func() *tls.Config) *Dialer {
 // onChange receives each new period, or 0 for none, and must not block.
 func (d *Dialer) EnableBatchPeriod(onChange func(period time.Duration)) { d.pacer = newPacer(onChange) }
 
+// FollowBacklog selects the longest batch period while hasBacklog reports true. hasBacklog is called up to twice a second, and
+// must not wait for a call. It requires EnableBatchPeriod.
+func (d *Dialer) FollowBacklog(hasBacklog func(now time.Time) bool) {
+	d.pacer.hasBacklog.Store(&hasBacklog)
+}
+
 // ReportExternalWait notes that work which makes calls has also waited for duration on something outside the cluster.
 // It requires EnableBatchPeriod.
 func (d *Dialer) ReportExternalWait(duration time.Duration) { d.pacer.countExternalWait(duration) }

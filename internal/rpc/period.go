@@ -21,7 +21,8 @@ const (
 	minBatchedRate = 1000
 	// The period doubles while frames have fewer than minFrameFill records, and halves while they have more than maxFrameFill.
 	minFrameFill, maxFrameFill = 16, 40
-	// longPeriod is only for a node with so many connections that it would send more than maxFrameRate frames per second.
+	// longPeriod is only for a node with so many connections that it would send more than maxFrameRate frames per second, or for
+	// one with a backlog, whose clients gain more from the saved CPU time than they lose (journal/batch-period-in-a-backlog.md).
 	maxFrameRate = 400
 	rateWindow   = 500 * time.Millisecond
 	// shortPeriod costs a cluster more CPU time, and saves an order about 0.1 s. That is not worth it if its validations
@@ -42,6 +43,8 @@ func computeDelay(period, offset time.Duration) time.Duration {
 type pacer struct {
 	period   atomic.Int64
 	onChange func(period time.Duration)
+	// hasBacklog is nil until Dialer.FollowBacklog.
+	hasBacklog atomic.Pointer[func(now time.Time) bool]
 
 	mutex       sync.Mutex
 	windowStart time.Time
@@ -86,6 +89,9 @@ func (p *pacer) selectPeriod(elapsed time.Duration) time.Duration {
 	period := p.getPeriod()
 	if float64(p.recordCount) < minBatchedRate*elapsed.Seconds() {
 		return 0
+	}
+	if hasBacklog := p.hasBacklog.Load(); hasBacklog != nil && (*hasBacklog)(time.Now()) {
+		return longPeriod
 	}
 	limit := mediumPeriod
 	if frameCountAtMedium := float64(p.frameCount) * float64(period) / float64(mediumPeriod); frameCountAtMedium > maxFrameRate*elapsed.Seconds() {

@@ -66,6 +66,23 @@ func TestPeriodIsShortOnlyWhileExternalWaitsAre(t *testing.T) {
 	})
 }
 
+func TestPeriodIsLongOnlyDuringABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dialer := NewDialer(nil)
+		dialer.EnableBatchPeriod(func(time.Duration) {})
+		for _, step := range []struct {
+			hasBacklog       bool
+			recordsPerSecond int
+			expected         time.Duration
+		}{{false, 18_000, shortPeriod}, {true, 18_000, longPeriod}, {false, 18_000, shortPeriod}, {true, 500, 0}} {
+			dialer.FollowBacklog(func(time.Time) bool { return step.hasBacklog })
+			if sendRecords(t, dialer.pacer, 3, step.recordsPerSecond); dialer.pacer.getPeriod() != step.expected {
+				t.Errorf("%+v: the period is %v", step, dialer.pacer.getPeriod())
+			}
+		}
+	})
+}
+
 func TestPeriodFollowsTheLoadOfEachLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPacer(func(time.Duration) {})

@@ -58,6 +58,7 @@ func (e *Environment) startFrontend() (*Role, error) {
 	}
 	server.RegisterOperations(e.Admin)
 	e.Registry.MustRegister(server.Controller())
+	e.Network.Dialer.FollowBacklog(server.HasBacklog)
 	public := httpsserver.New(listener, httpsserver.Config{
 		Handler: server.Serve, Controller: server.Controller(), MaxBufferedBytes: min(bufferedBytesPerCPU*int64(runtime.GOMAXPROCS(0)), maxBufferedBytes),
 		TLS: e.Listeners.NewPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: e.Logger,
