@@ -12,7 +12,7 @@ These profiles are by `perf`, with all servers on one core of a busy Zen 5 with 
 | Part of the core | `overload` | `overload-connections` |
 |---|---|---|
 | The frontend | 63% | 52% |
-| Of that, rejections | An estimated 13%, at about 33 µs each: 16 to write, 10 to read, 4 for the JWS | 28%, at about 24 µs for each of four attempts: 19 points in `close`, 5 in `accept4` |
+| Of that, rejections | An estimated 12%, at about 33 µs each: 16 to write, 10 to read, 4 for the JWS | 28%, at about 24 µs for each of four attempts: 19 points in `close`, 5 in `accept4` |
 | Shards, archive, sequencer, readers and mirrors | 37% | 42% |
 | Idle, over whole runs | 2 to 4% | 7 to 12% |
 
