@@ -18,4 +18,7 @@ The fixes were not measured apart on the cluster. Each has a test that fails wit
 came with a warmed cache too. Acting on that guess, I cut the batches to 8 reads, for their latency. That quartered the window above, and the queues then grew within 20 s, which is how I found it. I also expected the new orders' reads to
 be the ones that queue. They were a tenth of them.
 
+My first version shared only successes. A model-labelled test then found that the requests for an account on a dead shard failed one after the other, for up to 5.5 s instead of 0.9. They now share a failure too, unless
+the read had used half of its own timeout.
+
 **Not changed.** Each newly failing name still rewrites its account's record, until that has 10,000. A record of its own for the hashes would be a change of format.

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,18 +45,14 @@ type Store struct {
 	view   *cluster.View
 	logger *slog.Logger
 	leases *otter.Cache[shardapi.AccountID, *Lease]
-
-	mutex sync.Mutex
-	// pendingReads has the latest read in progress that fetchLease has started for each account.
-	pendingReads map[shardapi.AccountID]*pendingRead
+	reads  *sharedReads
 }
 
 // NewStore returns a store without leases.
 func NewStore(view *cluster.View, logger *slog.Logger) *Store {
-	return &Store{
-		view: view, logger: logger, leases: otter.Must(&otter.Options[shardapi.AccountID, *Lease]{MaximumSize: maxCachedAccounts}),
-		pendingReads: make(map[shardapi.AccountID]*pendingRead),
-	}
+	s := &Store{view: view, logger: logger, leases: otter.Must(&otter.Options[shardapi.AccountID, *Lease]{MaximumSize: maxCachedAccounts})}
+	s.reads = newSharedReads(s.Fetch)
+	return s
 }
 
 // FindLease returns the cached lease on the account id, which may have expired.
@@ -74,7 +69,7 @@ func (s *Store) GetLeased(ctx *call.Context, id shardapi.AccountID, lease *Lease
 	}
 	if !lease.covers(id, ctx.StartTime) {
 		callTime := time.Now()
-		fetched, startTime, err := s.fetchLease(id, ctx.StartTime.Add(-shardapi.AccountLease), ctx.GetTimeout())
+		fetched, startTime, err := s.reads.fetchLease(id, ctx.StartTime.Add(-shardapi.AccountLease), ctx.GetTimeout())
 		return fetched, !startTime.Before(callTime), err
 	}
 	if ctx.StartTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
@@ -90,7 +85,7 @@ func (s *Store) GetWithLease(id shardapi.AccountID, maxAge, timeout time.Duratio
 	if lease, found := s.leases.GetIfPresent(id); found && time.Since(lease.startTime) < maxAge {
 		return lease.account, lease.startTime, nil
 	}
-	return s.fetchLease(id, time.Now().Add(-maxAge), timeout)
+	return s.reads.fetchLease(id, time.Now().Add(-maxAge), timeout)
 }
 
 // Fetch returns the current version of the account, or nil if it does not exist.
