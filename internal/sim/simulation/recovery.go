@@ -125,9 +125,17 @@ func (r *recovery) putOrdersAtRisk() {
 }
 
 func (r *recovery) waitForGroup(g *group, description string, condition func() bool) {
-	if !r.runUntil(recoveryTimeout, condition) {
+	if !r.runUntil(recoveryTimeout, condition) && !r.awaitsHaltedSequencer(g) {
 		r.report("liveness", "timeout until the %s group %s\n%s", g.name, description, r.describeNodes())
 	}
+}
+
+// awaitsHaltedSequencer reports whether g is a shard that nothing can confirm: its archive has lost data too, and the sequencer has
+// halted on a loss of its own. Only "mtca admin recover" ends that, which is not simulated; checkHalt follows instead.
+func (r *recovery) awaitsHaltedSequencer(g *group) bool {
+	return g == r.shard && r.isHalted() && slices.ContainsFunc(g.nodes, func(n *node) bool {
+		return strings.HasPrefix(n.replica.Status().Reason, "waiting for the sequencer or the WAL archive")
+	})
 }
 
 // operate follows the runbook until g has recovered. stableCount is the number of consecutive looks that found it ready.
