@@ -1,3 +1,5 @@
+> Of the two changes here, the product has the second. The compaction options were [reverted](#the-higher-threshold-was-a-mistake).
+
 # A shard's cost grew with the length of a run
 
 ## Problem
@@ -63,3 +65,13 @@ Two clusters with one shard ran side by side on 8 cores each of a contended 32-c
 The frontends had the same code, so 2 of the shards' 6% may be the cores. No run of 10 minutes was repeated.
 
 **A wrong start.** I first profiled runs of 10 s, in which compactions have 1 to 2.5%, and found nothing to remove: [cost-of-low-latency.md](cost-of-low-latency.md).
+
+## The higher threshold was a mistake
+
+The [second storm cluster](renewal-storm.md) ran with 16 and 8 MiB, and its throughput halved over 13 minutes. In the heap profiles of nine replicas, 44% of all allocated bytes were Pebble's iterators, in allocations of 70 KB on average.
+One replica's manifest showed why: level 0 had 300 to 500 files from the fourth minute on, with up to 107 of one table.
+
+Each flush of the spans and of the indexes' summaries overlaps only the previous one. No key is then in more than two or three files, which is the depth that Pebble compares with half of the threshold. So a threshold of 4 compacts
+such a chain, and 16 never does, until level 0 has 500 files. But each file of the chain is one more sublevel, and each scan sets up all sublevels. The comparisons above had no scans. A landmark-relative download has two, as has any read of an order that has left the cache.
+
+Both options are back at 4 and 32 MiB, with which the first cluster ran. `TestChainOfOverlappingFlushesIsCompacted` fails with the others. The counters are rewritten as before; keeping them in a database of their own would allow both.

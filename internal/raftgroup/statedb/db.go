@@ -50,7 +50,8 @@ func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
 		CacheSize:                   256 << 20,
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		// A higher threshold never compacts a chain of files that each overlap the previous one (journal/long-running-shards.md).
+		L0CompactionThreshold: 4,
 		// A write stall would block the loop; a compaction backlog only slows reads.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
@@ -65,9 +66,7 @@ func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
 	if config.IsBuffered {
 		options.CacheSize = 48 << 20 // The buffer's two layers are outside the cache, and only scans use it.
 		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
-		// Each compaction of level 0 rewrites the rate limit counters of the whole base level, so that level is small, and
-		// level 0 collects 8 overlapping flushes, half of the threshold (journal/long-running-shards.md).
-		options.LBaseMaxBytes, options.L0CompactionThreshold = 8<<20, 16
+		options.LBaseMaxBytes = 32 << 20
 		options.MaxOpenFiles = 16_000
 		options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 2<<10, 4<<10 // A point read of a small record is a third faster.
 	}
