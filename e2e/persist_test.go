@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -91,7 +92,8 @@ func TestDNSPersist(t *testing.T) {
 	t.Run("acmez uses accountdigest at an ancestor", func(t *testing.T) {
 		names := []string{"www.acmez.test", "*.a.b.acmez.test"}
 		client := acmez.Client{
-			Client:           &acmezacme.Client{Directory: s.ACMEDirectory, HTTPClient: s.NewHTTPClient(t)},
+			// acmez caches directories by URL for the whole process, and an earlier test may have used this port with another CAA identity.
+			Client:           &acmezacme.Client{Directory: s.ACMEDirectory + "#" + rand.Text(), HTTPClient: s.NewHTTPClient(t)},
 			ChallengeSolvers: map[string]acmez.Solver{acmezacme.ChallengeTypeDNSPersist01: ancestorSolver("acmez.test")},
 		}
 		owner := testutil.Must(client.NewAccount(t.Context(), acmezacme.Account{PrivateKey: generateKey(t), TermsOfServiceAgreed: true}))
