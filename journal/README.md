@@ -179,6 +179,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Injecting faults into real processes](fault-injection.md)
 - [The history checker](history-checker.md)
 - [The final check of the promises](final-check.md)
+- [The promises of the third release](promise-check.md)
 - [An independent check of the fixes to wrong answers](fault-fix-check.md) †
 - [Review against Raft, Pebble and gRPC](library-review.md)
 - [Reading the code against its specifications and its manual](specification-review.md)

@@ -23,3 +23,20 @@ Three more mutations failed their tests with another message; two of them had st
 The subscriber gets one certificate, in the next log. [The manual](../docs/operation/recovery.md#the-sequencer-has-halted) says so. With an archive no seed has one.
 
 **Wrong guess:** that the closed log always ends before such a leaf. In seed 7 a second recovery takes it back from the mirror, as an abandoned entry.
+
+## Later changes
+
+A model-labelled review, by a model that wrote none of them. It read each diff. For the restructuring it also compared the numbers and the count of assertions in every test function of a5a88d78 and c9682cc0.
+
+| Change | Result |
+|---|---|
+| `TestIncidentProcedureUnderLoad` uses the recorded load (754d6186) | **Was weaker.** It gained the history check, but that load retries, so a 503 during the procedure passed. It now has `--no-retry`. |
+| The key tests wait for the mirrors of an activated CA (af62f490) | Weaker on purpose, and documented: `set-shares` can refuse for about a second after the nodes are ready. The refusals that the tests expect are unchanged. |
+| A mock sequencer responds to the route's probe (3c256b4a) | As strict. No assertion changed. |
+| An audit test runs the sender, and counts distinct IDs (782cc011) | As strict. A second record has another ID. |
+| A direct test for "resumption without a snapshot" (91de32fb) | Stricter. The mutation fails on its assertion instead of a timeout. |
+| `TestRevokedMemberKeepsItsReplacement` needs a third replacement (b0d89586) | Stricter. The certificate outside the incident may be a third server's, and the earlier final step now expects *uncertain*. |
+| The shortest renewal window has 2 s (754d6186) | Stricter on the width. The window of a shorter period may end 1 s later, as it must. |
+| Frontend tests that lost access to private fields in the restructuring | As strict. The one that changed most, `TestOutdatedListOfBlockedKeysIsReadFromItsStart`, fails without its rule. |
+| Two mutations name directed tests instead of seeds (fa996552) | No test changed. But the seeds of `make test` no longer show that the simulation finds a missing Raft fsync or an early deletion of batch records; only longer runs do. |
+| A simulated shard may wait for a halted sequencer (c14286bd) | As strict in every other state: the exemption needs the halt and the shard's exact reason, and a halt without a loss still fails. On real processes, such a shard issued again after `recover` on the sequencer and then on the shard. |
