@@ -36,7 +36,7 @@ which put two leaders on one machine. The last had the cut, which stopped delive
 **Latency is a limit before throughput.** Without any fault the p99 was 9.5 s, against 5 s on one machine. A newOrder took 270 to 300 ms, and 1.5% of the orders are of clients that validate 10 names one after the other.
 I guessed that the batch period of 40 ms was the cause, so run 5 alternated it with 20 ms every 30 s. The medians were 2.0 to 2.4 s with both, so the rule stays.
 
-All nodes were ready within 5 s of a restart with 40 million certificates.
+Without load, all nodes were ready within 5 s of a restart with 40 million certificates. In run 5 the killed sequencer replica took 35 s to rejoin, which I did not examine.
 
 ## The second question
 Two short runs showed that these 200 cores deliver about 25,000/s, and that more frontends alone would not reach 50,000/s, because the shards' machines are then full too. So: does the design reach 50,000/s at all,
