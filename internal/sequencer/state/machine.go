@@ -317,8 +317,9 @@ func (m *Machine) appendBatch(record *sequencerapi.BatchRecord) error {
 		log.AbandonedCount += record.End - record.Start
 	}
 	batches := m.store.GetLog(record.LogNumber).Batches
-	if mtc.NewSerial(record.LogNumber, record.Start) < m.copiedEnd {
-		if copied, err := batches.Read(record.Start); err == nil && !bytes.Equal(rpc.Encode(copied), rpc.Encode(record)) {
+	// A stored record is that of a replay, or else is left from a snapshot that was not installed, or from entries that the group has lost.
+	if record.Start < batches.End() {
+		if stored, err := batches.Read(record.Start); err == nil && !bytes.Equal(rpc.Encode(stored), rpc.Encode(record)) {
 			if err := batches.DeleteFrom(record.Start); err != nil {
 				return err
 			}

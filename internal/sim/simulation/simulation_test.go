@@ -46,6 +46,11 @@ func TestArchiveSeeds(t *testing.T) {
 	checkSeeds(t, FirstArchiveSeed, 90, expectedEvents...)
 }
 
+// In this seed the sequencer and its archive lose a certification, and a disk that has stored its batch record returns.
+func TestReturningDiskGivesUpALostBatchRecord(t *testing.T) {
+	checkSeeds(t, 2_800_000_928, 1, "a disk from before the loss returns")
+}
+
 func TestAgingSeeds(t *testing.T) {
 	checkSeeds(t, FirstAgingSeed, 40, "expired batch records", "copying a snapshot from the archive", "installed a snapshot")
 }
