@@ -162,6 +162,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Figures of the first version](first-version-figures.md) †
 - [Figures at 8c903ed](interim-figures.md) †
 - [Figures from 58bd425 to 782cc01](earlier-figures.md)
+- [Measuring the third release](third-release-figures.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
 - [What the redesigns gain together](renewal-cost-after-the-redesigns.md)
 - [What the lower latency costs](cost-of-low-latency.md)
