@@ -18,7 +18,7 @@ A known issue counts as a broken promise. The last product commit is 25f7dc5b; e
 | A slow mirror delays no order | **Broken** | Known issue: the p99 exceeds 2 s. Memory is flat. |
 | A running frontend responds within 6 s | **Broken** | Known issue. Lifecycle saw 6.8 to 8.0 s, with the generator up to 2 s late. |
 | 85% of the capacity under overload; one account cannot starve the others | **Broken** | Known issues |
-| Storms of 50,000/s, 40 million certificates, proofs at 10 billion leaves, greedy addresses | Not tested | See [performance.md](../docs/performance.md) and [the storm](renewal-storm.md). |
+| Storms of 50,000/s, 40 million certificates, proofs at 10 billion leaves, greedy addresses | Not tested here; the storm is broken in its own run | See [performance.md](../docs/performance.md) and [the storm](renewal-storm.md). |
 | A group with old or empty disks returns from its archive, in the same log and without a command | Held | Lifecycle, mixed; also directly after an upgrade |
 | The archive becomes complete again after it was killed, paused, unwritable, old or empty | Held | Lifecycle, mixed. Suite for a corrupt archive and for a bucket. |
 | With a quorum left, issuance resumes within 10 s of a second fault, and uses no log number | Held | Outages |
@@ -86,3 +86,14 @@ of a5a88d78 with one of 9521940d, and printed those whose tokens differ in more 
 
 d1290a7e let the requests of an account share a read, but not its failure. While the account's shard was down, they failed one at a time, 0.9 s apart: of 20 concurrent requests, 15 took 5.5 s instead of 0.9 s.
 Reading the diff found it, and no history had reported it. After 9d2c8b7d all 20 take 0.9 s, with the shard killed or paused.
+
+## Seeds and mutations
+
+These were run by the code's authors. Each 100,000 has 95,000 standard, 3,000 archive, 1,000 recovery and 1,000 aging seeds.
+
+| Commit | Run | Result |
+|---|---|---|
+| c9682cc0 | 100,000 new seeds | One failed, from [a wrong expectation](fixes/tests/shard-behind-a-halted-sequencer.md) |
+| 99ded51a | 100,000 others | One failed, from [a bug](fixes/recovery/batch-record-of-a-lost-history.md), which f02d63f6 fixes. That fix came after the independent check. |
+| f02d63f6 | 5,000 further standard seeds, and the same 3,000 archive seeds | All passed |
+| 99ded51a | All mutations | All were detected. Six first failed to build, because files of the build cache were deleted meanwhile, and were run again. |
