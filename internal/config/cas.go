@@ -155,6 +155,11 @@ func checkCAs(problems *checker, c *Cluster) {
 func checkCAChanges(problems *checker, c, previous *Cluster) {
 	const advice = `; only append to further_cas, and set state = "retired" to withdraw a CA`
 	problems.require(len(c.FurtherCAs) >= len(previous.FurtherCAs), "number of further_cas", len(c.FurtherCAs), fmt.Sprint("at least ", len(previous.FurtherCAs), advice))
+	if !slices.ContainsFunc(c.ListActiveCAs(), func(ca ListedCA) bool {
+		return ca.Index <= len(previous.FurtherCAs) && previous.GetCA(ca.Index).State == CAActive
+	}) {
+		problems.add(`no CA that was active stays active, so its blocked keys would be lost; first activate the new CA, then run "mtca admin set-shares", and then retire the old one`)
+	}
 	for index := range 1 + min(len(c.FurtherCAs), len(previous.FurtherCAs)) {
 		ca, before := c.GetCA(index), previous.GetCA(index)
 		if index > 0 {

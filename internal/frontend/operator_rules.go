@@ -3,15 +3,18 @@ package frontend
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/accounts"
 	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // The operator's routine changes. Each returns once it is in effect on every frontend.
@@ -59,16 +62,47 @@ type SuspensionReply struct {
 }
 
 // setSuspended relies on the shard, which withholds the changed account until every lease on the earlier version has ended.
-func (o *operator) setSuspended(_ context.Context, request *SuspensionRequest) (*SuspensionReply, error) {
-	current, err := o.store.FetchByReference(request.Account)
+// If that shard is unavailable, it stores a suspension as a rule.
+func (o *operator) setSuspended(ctx context.Context, request *SuspensionRequest) (*SuspensionReply, error) {
+	id, err := shardapi.ParseAccountReference(request.Account)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := shardapi.SuspendAccount.Call(o.view.GetShard(current.ID.Shard()), &shardapi.SuspensionRequest{ID: current.ID, Suspended: request.Suspended}, cluster.RuleTimeout)
-	if err == nil && (reply.Account == nil || reply.Account.Suspended != request.Suspended) {
-		err = fmt.Errorf("another command has changed account %s meanwhile", current.ID)
+	change := &RuleChange{Rules: []shardapi.Rule{{Kind: shardapi.RuleSuspendedAccount, Subject: id.String()}}, IsRemoval: !request.Suspended}
+	reply := &SuspensionReply{URL: o.view.GetAccountURLPrefix() + id.String(), IsChanged: true}
+	current, err := o.store.Fetch(id, cluster.RuleTimeout)
+	switch hasRule := o.view.HasSuspensionRule(id); {
+	case err != nil && !request.Suspended:
+		return nil, fmt.Errorf("nothing was changed: shard-%d: %w", int(id.Shard())+1, err)
+	case hasRule && !request.Suspended:
+		if err := o.view.ChangeRules(ctx, change.apply); current == nil {
+			return reply, err
+		} else if err != nil {
+			return nil, errors.Join(o.storeSuspension(current, false), err)
+		}
+	case err == nil && current == nil:
+		return nil, fmt.Errorf("account %s does not exist", id)
 	}
-	return &SuspensionReply{URL: current.URL, IsChanged: current.Suspended != request.Suspended}, err
+	if err == nil {
+		reply.IsChanged, err = current.IsSuspended() != request.Suspended, o.storeSuspension(current, request.Suspended)
+	}
+	if request.Suspended && isOutage(err) {
+		err = o.view.ChangeRules(ctx, change.apply)
+	}
+	return reply, err
+}
+
+func (o *operator) storeSuspension(current *accounts.Account, isSuspended bool) error {
+	request := &shardapi.SuspensionRequest{ID: current.ID, Suspended: isSuspended, Number: current.SuspensionNumber + 1}
+	reply, err := shardapi.SuspendAccount.Call(o.view.GetShard(current.ID.Shard()), request, cluster.RuleTimeout)
+	if err == nil && (reply.Account == nil || reply.Account.Suspended != isSuspended) {
+		return fmt.Errorf("another command has changed account %s meanwhile", current.ID)
+	}
+	return err
+}
+
+func isOutage(err error) bool {
+	return errors.Is(err, rpc.ErrUnavailable) || errors.Is(err, rpc.ErrOverloaded)
 }
 
 // normalizeRule checks rule, and gives it the subject under which it is stored.
@@ -94,11 +128,14 @@ func (o *operator) normalizeRule(rule *shardapi.Rule, isRemoval bool) (err error
 		return err
 	}
 	if reference, _, _ := strings.Cut(rule.Subject, " "); kind.HasAccount() {
-		owner, err := o.store.FetchByReference(reference)
+		if _, err := o.store.FetchByReference(reference); err != nil && !isOutage(err) && !isRemoval {
+			return err
+		}
+		id, err := shardapi.ParseAccountReference(reference)
 		if err != nil {
 			return err
 		}
-		rule.Subject = owner.URL + rule.Subject[len(reference):]
+		rule.Subject = o.view.GetAccountURLPrefix() + id.String() + rule.Subject[len(reference):]
 	}
 	rule.Subject, err = quota.NormalizeSubject(kind, rule.Subject)
 	rule.Subject = strings.TrimPrefix(rule.Subject, o.view.GetAccountURLPrefix())

@@ -130,3 +130,22 @@ func TestOnlyACAWithAShareConfirmsTheBlockedKeys(t *testing.T) {
 	testutil.RequireNoError(t, node.view.AdoptRules(&shardapi.RuleList{Version: 1, Rules: rules}))
 	testutil.WaitUntil(t, time.Minute, node.CheckBlockedKeys)
 }
+
+func TestRetirementGivesNoCAAShare(t *testing.T) {
+	first, _ := startNodes(t, 1, addFurtherCAs)
+	settings, config := first.view.Load().Settings, first.config
+	settings.CAs = []CA{{ID: firstCAID, IsRetired: true}, {ID: secondCAID, Sequencer: settings.CAs[0].Sequencer, Readers: settings.CAs[0].Readers}}
+	config.Mux, config.Registerer = rpc.NewMux(), prometheus.NewRegistry()
+	restarted := testutil.Must(New(config, settings))
+	defer restarted.Close()
+	if ca, err := restarted.view.SelectIssuer(restarted.view.Load(), acme.Identifier{Value: "a.test"}); err == nil || restarted.CheckShares() == nil {
+		t.Errorf("the issuer is %+v, expected an error", ca)
+	}
+	change := &ShareChange{Shares: []Share{{CAID: secondCAID, Percent: cluster.TotalShare}}}
+	if _, err := restarted.operator.setShares(t.Context(), change); !strings.Contains(fmt.Sprint(err), "may lack blocked keys of CA 32473.1") {
+		t.Errorf("the error is %v, expected one about the retired CA's keys", err)
+	}
+	change.SkipsCheck = true
+	testutil.Must(restarted.operator.setShares(t.Context(), change))
+	testutil.RequireNoError(t, restarted.CheckShares())
+}

@@ -105,13 +105,17 @@ func TestInvalidChangeOfTheCAsWritesNothing(t *testing.T) {
 		"earlier certificates name":    func(c *config.Cluster) { c.FurtherCAs[0].Log.URL += "/moved" },
 		"is not the key of CA 32473.3": func(c *config.Cluster) { c.FurtherCAs[0].State = config.CAActive },
 		"because no other CA is":       func(c *config.Cluster) { c.CA.State = config.CARetired },
-		"further_cas[2].state":         func(c *config.Cluster) { addThirdCA(c).State = "" },
-		"a new key is a new CA":        func(c *config.Cluster) { addThirdCA(c).ID = c.CA.ID },
-		"URLs that CA 32473.1":         func(c *config.Cluster) { addThirdCA(c).Log = c.Log },
-		"repeats the ID or key":        func(c *config.Cluster) { addThirdCA(c).KeyFile = firstKeyFile },
-		"further_cas[2].readers":       func(c *config.Cluster) { addThirdCA(c).State = config.CAActive },
-		"further_cas[2].log.url":       func(c *config.Cluster) { addThirdCA(c).Log.URL = "ftp://log-3.example.com" },
-		`cannot be "retired"`:          func(c *config.Cluster) { addThirdCA(c).State = config.CARetired },
+		"no CA that was active stays": func(c *config.Cluster) {
+			*c = *loadWithSecondCA(t, config.CAActive)
+			c.CA.State = config.CARetired
+		},
+		"further_cas[2].state":   func(c *config.Cluster) { addThirdCA(c).State = "" },
+		"a new key is a new CA":  func(c *config.Cluster) { addThirdCA(c).ID = c.CA.ID },
+		"URLs that CA 32473.1":   func(c *config.Cluster) { addThirdCA(c).Log = c.Log },
+		"repeats the ID or key":  func(c *config.Cluster) { addThirdCA(c).KeyFile = firstKeyFile },
+		"further_cas[2].readers": func(c *config.Cluster) { addThirdCA(c).State = config.CAActive },
+		"further_cas[2].log.url": func(c *config.Cluster) { addThirdCA(c).Log.URL = "ftp://log-3.example.com" },
+		`cannot be "retired"`:    func(c *config.Cluster) { addThirdCA(c).State = config.CARetired },
 	} {
 		cluster := loadWithSecondCA(t, config.CAReserve)
 		edit(cluster)

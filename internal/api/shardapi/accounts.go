@@ -37,6 +37,8 @@ type Account struct {
 	FailureHashes []byte
 	// ClientAddress is that of the request that makes this version, for the audit trail. The stored account has none.
 	ClientAddress []byte
+	// SuspensionNumber is the SuspensionRequest.Number that was applied last.
+	SuspensionNumber uint64
 }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts

@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
@@ -34,6 +34,7 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Suspended)
 	o = msgp.AppendBytes(o, z.FailureHashes)
 	o = msgp.AppendBytes(o, z.ClientAddress)
+	o = msgp.AppendUint64(o, z.SuspensionNumber)
 	return
 }
 
@@ -176,6 +177,14 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SuspensionNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SuspensionNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -194,7 +203,7 @@ func (z *Account) Msgsize() (s int) {
 	for za0005 := range z.Contact {
 		s += msgp.StringPrefixSize + len(z.Contact[za0005])
 	}
-	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.FailureHashes) + msgp.BytesPrefixSize + len(z.ClientAddress)
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.FailureHashes) + msgp.BytesPrefixSize + len(z.ClientAddress) + msgp.Uint64Size
 	return
 }
 
@@ -4873,8 +4882,8 @@ func (z *Rule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RuleList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
@@ -4883,6 +4892,10 @@ func (z *RuleList) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Rules", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ChangeIDs)))
+	for za0002 := range z.ChangeIDs {
+		o = msgp.AppendUint64(o, z.ChangeIDs[za0002])
 	}
 	return
 }
@@ -4925,6 +4938,27 @@ func (z *RuleList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangeIDs")
+			return
+		}
+		if cap(z.ChangeIDs) >= int(zb0003) {
+			z.ChangeIDs = (z.ChangeIDs)[:zb0003]
+		} else {
+			z.ChangeIDs = make([]uint64, zb0003)
+		}
+		for za0002 := range z.ChangeIDs {
+			z.ChangeIDs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChangeIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4943,6 +4977,7 @@ func (z *RuleList) Msgsize() (s int) {
 	for za0001 := range z.Rules {
 		s += z.Rules[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.ChangeIDs) * (msgp.Uint64Size))
 	return
 }
 
@@ -5008,16 +5043,10 @@ func (z *StoreRulesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.List.Version)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.List.Rules)))
-	for za0001 := range z.List.Rules {
-		o, err = z.List.Rules[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "List", "Rules", za0001)
-			return
-		}
+	o, err = z.List.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "List")
+		return
 	}
 	o = msgp.AppendUint64(o, z.MaxPreviousVersion)
 	return
@@ -5032,49 +5061,10 @@ func (z *StoreRulesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.List.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "List")
 			return
-		}
-		for zb0002 > 0 {
-			z.List.Version, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "List", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "List", "Rules")
-				return
-			}
-			if cap(z.List.Rules) >= int(zb0003) {
-				z.List.Rules = (z.List.Rules)[:zb0003]
-			} else {
-				z.List.Rules = make([]Rule, zb0003)
-			}
-			for za0001 := range z.List.Rules {
-				bts, err = z.List.Rules[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "List", "Rules", za0001)
-					return
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5101,11 +5091,7 @@ func (z *StoreRulesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreRulesRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.List.Rules {
-		s += z.List.Rules[za0001].Msgsize()
-	}
-	s += msgp.Uint64Size
+	s = 1 + z.List.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -5248,10 +5234,11 @@ func (z *StreakSelection) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SuspensionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBool(o, z.Suspended)
+	o = msgp.AppendUint64(o, z.Number)
 	return
 }
 
@@ -5280,6 +5267,14 @@ func (z *SuspensionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5294,7 +5289,7 @@ func (z *SuspensionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SuspensionRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

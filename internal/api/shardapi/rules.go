@@ -28,6 +28,8 @@ const (
 	RuleBlockedKey  = "blocked_key"
 	// RuleCAShare gives the CA whose ID is the subject a percentage of the names. All rules of this kind are replaced together.
 	RuleCAShare = "ca_share"
+	// RuleSuspendedAccount is a suspension that the account's shard was unavailable for. It applies in addition to Account.Suspended.
+	RuleSuspendedAccount = "suspended_account"
 )
 
 // Rule blocks a name or a key, or replaces the count of one rate limit for one subject. A subject names an account by its ID.
@@ -48,7 +50,13 @@ type RuleList struct {
 	// Version is 0 before the first change. It follows the clock, so that a list never shares it with one that a shard has lost.
 	Version uint64 `json:"-"`
 	Rules   []Rule `json:"rules"`
+	// ChangeIDs contains the IDs of the latest MaxRuleChangeIDCount changes, newest first. A frontend finds in it whether a repeated
+	// StoreRules call has committed.
+	ChangeIDs []uint64 `json:"-"`
 }
+
+// MaxRuleChangeIDCount bounds RuleList.ChangeIDs.
+const MaxRuleChangeIDCount = 256
 
 // StoreRulesRequest stores List if its version is higher than the stored one, and that is at most MaxPreviousVersion.
 type StoreRulesRequest struct {
@@ -56,13 +64,16 @@ type StoreRulesRequest struct {
 	MaxPreviousVersion uint64
 }
 
-// SuspendAccount sets Account.Suspended. Unlike UpdateAccount it has no precondition, so the subscriber's own updates cannot delay it.
+// SuspendAccount sets Account.Suspended. Unlike UpdateAccount it ignores Account.Version, so the subscriber's own updates cannot delay it.
 var SuspendAccount = rpc.NewMethod[SuspensionRequest, AccountReply](442, "shard.SuspendAccount", rpc.RoleFrontend)
 
 // SuspensionRequest starts or ends a suspension.
 type SuspensionRequest struct {
 	ID        AccountID
 	Suspended bool
+	// Number is the Account.SuspensionNumber that the command has read, plus 1. A repeated or late request therefore changes nothing.
+	// It is 0 in the stored commands of earlier releases.
+	Number uint64
 }
 
 // ParseAccountReference parses an account as an operator gives it: its URL, or the ID with which that ends.

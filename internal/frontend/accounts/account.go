@@ -28,23 +28,26 @@ type Account struct {
 	KeyHash           [sha256.Size]byte // of PublicKeyInfo
 	URL               string
 	EncodedThumbprint string // base64url, as in a key authorization
+	hasSuspensionRule bool
 }
+
+// ErrSuspended is the result of CheckStatus for a suspended account. It must not be modified.
+var ErrSuspended = acme.NewProblem(acme.Unauthorized, "account is suspended by the CA")
+
+// IsSuspended reports whether the stored account or a rule has a suspension.
+func (a *Account) IsSuspended() bool { return a.Suspended || a.hasSuspensionRule }
 
 // CheckStatus rejects an account that is deactivated, is suspended or has a blocked key.
 func (a *Account) CheckStatus(blockedKeys *blockedkeys.Set) error {
 	switch {
 	case a.Deactivated:
 		return newDeactivatedProblem()
-	case a.Suspended:
-		return newSuspendedProblem()
+	case a.IsSuspended():
+		return ErrSuspended
 	case blockedKeys.IsBlocked(a.KeyHash):
 		return blockedkeys.NewAccountProblem()
 	}
 	return nil
-}
-
-func newSuspendedProblem() *acme.Problem {
-	return acme.NewProblem(acme.Unauthorized, "account is suspended by the CA")
 }
 
 func newDeactivatedProblem() *acme.Problem {

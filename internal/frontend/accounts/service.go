@@ -73,8 +73,8 @@ func (s *Service) Register(ctx *call.Context, key *jws.Key, request *acme.Accoun
 			return nil, false, err
 		case owner != nil && owner.Deactivated:
 			return nil, false, newDeactivatedProblem()
-		case owner != nil && owner.Suspended:
-			return nil, false, newSuspendedProblem()
+		case owner != nil && owner.IsSuspended():
+			return nil, false, ErrSuspended
 		case owner != nil && s.blockedKeys.IsBlocked(owner.KeyHash):
 			return nil, false, newCompromisedKeyProblem()
 		case owner != nil:
@@ -164,7 +164,7 @@ func (s *Service) updateAccount(ctx *call.Context, signer *Account, isFetched bo
 		case err != nil || !changed:
 			return current, err
 		case current.Suspended:
-			return nil, newSuspendedProblem()
+			return nil, ErrSuspended
 		case current.Deactivated || current.Thumbprint != signer.Thumbprint:
 			return nil, newConcurrentRestrictionProblem()
 		}

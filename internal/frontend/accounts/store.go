@@ -114,6 +114,7 @@ func (s *Store) Fetch(id shardapi.AccountID, timeout time.Duration) (*Account, e
 			return nil, err
 		}
 	}
+	lease.account.hasSuspensionRule = s.view.HasSuspensionRule(id)
 	s.leases.Set(id, lease)
 	return lease.account, nil
 }

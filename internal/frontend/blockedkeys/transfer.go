@@ -16,7 +16,9 @@ import (
 // That CA's sequencer may be lost, and so copy nothing. After an error, target has the keys that could be read.
 func (s *Set) Transfer(settings *cluster.Snapshot, target *cluster.Issuer) (failures error) {
 	for index := range settings.Issuers {
-		if source := &settings.Issuers[index]; source.IsActive() && index != target.Index {
+		if source := &settings.Issuers[index]; source.IsRetired && source.Share > 0 {
+			failures = errors.Join(failures, fmt.Errorf("CA %v may lack blocked keys of CA %v, which was retired with %d%% of the names", target.ID, source.ID, source.Share))
+		} else if source.IsActive() && index != target.Index {
 			if err := s.readStoredKeys(source); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("CA %v may lack blocked keys of CA %v: %w", target.ID, source.ID, err))
 			}

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,6 +61,9 @@ func (v *View) GetRules() shardapi.RuleList {
 	defer v.rules.mutex.Unlock()
 	return v.rules.list
 }
+
+// HasSuspensionRule reports whether the rules of the current snapshot suspend the account id.
+func (v *View) HasSuspensionRule(id shardapi.AccountID) bool { return v.Load().suspendedAccounts[id] }
 
 // LoadRules returns once the settings include version, which shard has reported.
 func (v *View) LoadRules(shard rpc.Caller, version uint64, timeout time.Duration) error {
@@ -129,13 +134,17 @@ func (v *View) copyRulesToAll() error {
 func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]shardapi.Rule, error)) error {
 	// The first shard may have lost a list that another one has. If that one is down too, this change replaces its list.
 	_ = v.copyRulesToAll()
+	id := rand.Uint64()
 	for isStored := false; !isStored; {
 		previous := v.GetRules()
 		rules, err := change(previous.Rules)
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil { // The operator may have run another command since interrupting this one.
 			return err
 		}
-		next := shardapi.RuleList{Version: max(previous.Version+1, uint64(v.Now().UnixNano())), Rules: rules}
+		next := shardapi.RuleList{
+			Version: max(previous.Version+1, uint64(v.Now().UnixNano())), Rules: rules,
+			ChangeIDs: append([]uint64{id}, previous.ChangeIDs[:min(len(previous.ChangeIDs), shardapi.MaxRuleChangeIDCount-1)]...),
+		}
 		stored, err := shardapi.StoreRules.Call(v.GetShard(0), &shardapi.StoreRulesRequest{List: next, MaxPreviousVersion: previous.Version}, RuleTimeout)
 		if err == nil {
 			err = v.AdoptRules(stored)
@@ -143,7 +152,10 @@ func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]
 		if err != nil {
 			return fmt.Errorf("shard-1, which orders the changes, may not have stored this one: %w", err)
 		}
-		isStored = stored.Version == next.Version && slices.Equal(stored.Rules, next.Rules) // Otherwise another command came first.
+		isStored = slices.Contains(stored.ChangeIDs, id) // Otherwise another command came first, unless stored no longer reaches back to previous.
+		if !isStored && len(stored.ChangeIDs) == shardapi.MaxRuleChangeIDCount && (len(previous.ChangeIDs) == 0 || !slices.Contains(stored.ChangeIDs, previous.ChangeIDs[0])) {
+			return fmt.Errorf("shard-1 may not have stored this change, and has stored at least %d others meanwhile", len(stored.ChangeIDs))
+		}
 	}
 	if err := v.copyRulesToAll(); err != nil {
 		return fmt.Errorf("the change is stored, and frontends that reach shard-1 apply it; it will be copied to the shards that did not respond: %w", err)

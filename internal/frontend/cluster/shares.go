@@ -14,7 +14,8 @@ import (
 //
 // The active CAs divide the names among them. A hash of an order's first name selects one of TotalShare buckets, of which
 // each CA in turn takes its share. So a site keeps its CA across renewals, and of two CAs only one gains sites in a change.
-// The shares are rules, and without any the first active CA has all buckets.
+// The shares are rules, and without any the first CA has all buckets, even if it is retired: only a
+// change of the shares gives another CA the blocked keys.
 const TotalShare = 100
 
 // assignShares sets the shares of issuers from rules. Those of unknown CAs stay unassigned.
@@ -29,8 +30,8 @@ func assignShares(issuers []Issuer, rules []shardapi.Rule) {
 			issuers[index].Share = int(rule.Count)
 		}
 	}
-	if index := slices.IndexFunc(issuers, func(ca Issuer) bool { return ca.IsActive() }); !hasShares && index >= 0 {
-		issuers[index].Share = TotalShare
+	if !hasShares && len(issuers) > 0 {
+		issuers[0].Share = TotalShare
 	}
 }
 

@@ -58,6 +58,8 @@ type Snapshot struct {
 	Quota   quota.Settings   // with Routes as its shards
 	// IsSuspended is set by View.Suspend.
 	IsSuspended bool
+
+	suspendedAccounts map[shardapi.AccountID]bool
 }
 
 // Config is the part of a View that never changes.
@@ -138,6 +140,7 @@ func (v *View) update(change func(configured *Snapshot, list *shardapi.RuleList)
 	change(&configured, &list)
 	active := configured
 	active.Quota.Limits = configured.Limits.Clone()
+	active.suspendedAccounts = make(map[shardapi.AccountID]bool)
 	var names, keyHashes []string
 	for _, rule := range list.Rules {
 		switch rule.Kind {
@@ -145,6 +148,9 @@ func (v *View) update(change func(configured *Snapshot, list *shardapi.RuleList)
 			names = append(names, rule.Subject)
 		case shardapi.RuleBlockedKey:
 			keyHashes = append(keyHashes, rule.Subject)
+		case shardapi.RuleSuspendedAccount:
+			id, _ := shardapi.ParseAccountID(rule.Subject) // A frontend has formatted it.
+			active.suspendedAccounts[id] = true
 		case shardapi.RuleCAShare: // assignShares reads these.
 		default:
 			active.Quota.Limits.SetOverride(quota.Kind(rule.Kind), v.expandSubject(quota.Kind(rule.Kind), rule.Subject), rule.Count)

@@ -132,7 +132,8 @@ func (f *finalizer) prepareIssuance(
 			return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
 		}
 	}
-	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Status < http.StatusInternalServerError {
+	// A suspension can end, and a poll then resumes the finalization.
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Status < http.StatusInternalServerError && problem != accounts.ErrSuspended {
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
 	}
 	if err != nil {

@@ -73,12 +73,18 @@ func (t *accountTable) updateAccount(batch *writebuffer.Buffer, now time.Time, a
 	return t.encoder.put(batch, makeAccountKey(account.ID), account)
 }
 
-// suspendAccount raises the version, so that an update from before the change fails.
+// suspendAccount raises the version, so that an update from before the change fails. A request that confirms the current
+// status takes its number too, because an earlier request with the opposite status may still arrive.
 func (t *accountTable) suspendAccount(batch *writebuffer.Buffer, now time.Time, request *shardapi.SuspensionRequest) error {
 	account, err := GetAccount(batch, request.ID)
-	if account == nil || account.Suspended == request.Suspended {
+	switch {
+	case account == nil:
 		return err
+	case request.Number == 0 && account.Suspended == request.Suspended:
+		return nil
+	case request.Number != 0 && request.Number != account.SuspensionNumber+1:
+		return nil
 	}
-	account.Suspended = request.Suspended
+	account.Suspended, account.SuspensionNumber = request.Suspended, max(account.SuspensionNumber, request.Number)
 	return t.updateAccount(batch, now, account)
 }

@@ -1,0 +1,134 @@
+package frontend
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func (n *testNode) setSuspended(owner *acmeclient.Account, isSuspended bool) error {
+	_, err := n.operator.setSuspended(n.t.Context(), &SuspensionRequest{Account: owner.URL, Suspended: isSuspended})
+	return err
+}
+
+func (n *testNode) checkSuspended(owner *acmeclient.Account, expected bool) {
+	n.t.Helper()
+	if err := n.post(owner, owner.URL, nil, nil); strings.Contains(fmt.Sprint(err), "suspended") != expected || !expected && err != nil {
+		n.t.Errorf("a request of the account ends with %v, expected suspended %t", err, expected)
+	}
+}
+
+func TestRepeatedResumptionDoesNotUndoALaterSuspension(t *testing.T) {
+	first, second := startNodes(t, 1)
+	owner := first.registerAccount(generateKey())
+	testutil.RequireNoError(t, first.setSuspended(owner, true))
+	var repeat func() ([]byte, error)
+	first.shards[0].interceptOnce(shardapi.SuspendAccount.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		repeat = forward
+		return forward()
+	})
+	testutil.RequireNoError(t, first.setSuspended(owner, false))
+	testutil.RequireNoError(t, second.setSuspended(owner, true))
+	testutil.Must(repeat())
+	second.checkSuspended(owner, true)
+}
+
+func TestLateResumptionDoesNotUndoAConfirmedSuspension(t *testing.T) {
+	first, second := startNodes(t, 1)
+	owner := first.registerAccount(generateKey())
+	testutil.RequireNoError(t, first.setSuspended(owner, true))
+	var deliver func() ([]byte, error)
+	first.shards[0].interceptOnce(shardapi.SuspendAccount.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		deliver = forward
+		return nil, rpc.ErrRejected
+	})
+	if first.setSuspended(owner, false) == nil {
+		t.Fatal("the resumption succeeded without a reply")
+	}
+	testutil.RequireNoError(t, second.setSuspended(owner, true))
+	testutil.Must(deliver())
+	second.checkSuspended(owner, true)
+}
+
+func TestRepeatedUnblockDoesNotUndoALaterBlock(t *testing.T) {
+	first, second := startNodes(t, 1)
+	changeBlock := func(node *testNode, isRemoval bool) error {
+		_, err := node.operator.changeRules(t.Context(), &RuleChange{Rules: []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: "a.test"}}, IsRemoval: isRemoval})
+		return err
+	}
+	testutil.RequireNoError(t, changeBlock(first, false))
+	var repeatAfterBlock callHook
+	repeatAfterBlock = func(forward func() ([]byte, error)) ([]byte, error) {
+		reply, err := forward()
+		if err == nil && len(testutil.Must(rpc.Decode[shardapi.RuleList](reply)).Rules) > 0 { // Copies precede the change.
+			first.shards[0].interceptOnce(shardapi.StoreRules.ID(), repeatAfterBlock)
+			return reply, nil
+		}
+		if err := changeBlock(second, false); err != nil {
+			return nil, err
+		}
+		return forward()
+	}
+	first.shards[0].interceptOnce(shardapi.StoreRules.ID(), repeatAfterBlock)
+	testutil.RequireNoError(t, changeBlock(first, true))
+	checkProblem(t, first.postOrder(first.registerAccount(generateKey()), newOrderRequest("a.test")), acme.RejectedIdentifier)
+}
+
+func TestChangesOfAnAccountAreStoredWhileItsShardIsDown(t *testing.T) {
+	first, second := startNodes(t, 2)
+	owner := first.registerAccount(first.generateKeyOnShard(1))
+	first.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
+	first.setSecondShard(unavailableCaller{})
+	_, limitError := first.operator.changeRules(t.Context(), &RuleChange{Rules: []shardapi.Rule{{Kind: string(quota.OrdersPerAccount), Subject: owner.URL, Count: 7}}})
+	for _, err := range []error{limitError, first.setSuspended(owner, true)} {
+		if !strings.Contains(fmt.Sprint(err), "the change is stored") {
+			t.Fatalf("the error is %v, expected a stored change", err)
+		}
+	}
+	if err := first.setSuspended(owner, false); !strings.Contains(fmt.Sprint(err), "nothing was changed") {
+		t.Errorf("the resumption ends with %v, expected no change", err)
+	}
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if rules := testutil.Must(shardapi.GetRules.Call(second.shards[1], &rpc.Empty{}, time.Minute)).Rules; len(rules) != 2 {
+			return fmt.Errorf("the account's shard has the rules %v", rules)
+		}
+		return nil
+	})
+	second.checkSuspended(owner, true)
+	testutil.RequireNoError(t, second.setSuspended(owner, false))
+	second.checkSuspended(owner, false)
+}
+
+func TestFinalizationContinuesAfterASuspension(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner := node.registerAccount(generateKey())
+	order := node.prepareOrder(owner, "a.test")
+	release := make(chan struct{})
+	releaseOnce := sync.OnceFunc(func() { close(release) })
+	defer releaseOnce()
+	node.setValidator(scriptedValidator{checkCAA: func() { <-release }})
+	testutil.RequireNoError(t, node.finalize(owner, order, generateKey()))
+	testutil.RequireNoError(t, node.setSuspended(owner, true))
+	releaseOnce()
+	time.Sleep(500 * time.Millisecond) // A later resumption only makes it likelier that the job sees the suspension.
+	testutil.RequireNoError(t, node.setSuspended(owner, false))
+	var polled acme.Order
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if err := node.post(owner, order.URL, nil, &polled); err != nil || polled.Status == acme.StatusProcessing {
+			return fmt.Errorf("the order is %s, with the error %w", polled.Status, err)
+		}
+		return nil
+	})
+	if polled.Status != acme.StatusValid {
+		t.Errorf("the order is %s with the problem %v, expected valid", polled.Status, polled.Error)
+	}
+}
