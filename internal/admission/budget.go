@@ -21,8 +21,8 @@ const (
 	smoothingTime = 250 * time.Millisecond
 	// A tick that is late by less than idleDelay shows an idle CPU, whatever a pause has added to the mean.
 	idleDelay = 4 * time.Millisecond
-	// The factors by which an idle CPU and a congested backend change the budget in one tick.
-	growthFactor, congestionFactor = 1.05, 0.85
+	// growthFactor is the factor by which an idle CPU raises the budget in one tick.
+	growthFactor = 1.05
 )
 
 // budget is the cost that a Controller admits per tick.
@@ -66,24 +66,5 @@ func (b *cpuBudget) renew(delay, target time.Duration) {
 	case b.balance < -b.size: // This tick admits nothing in any case, and a smaller size would outlast the debt.
 		factor = max(factor, 1)
 	}
-	b.refill(factor)
-}
-
-// backendBudget follows the congestion of the shards. Only work of the kind Request uses it, so congestion delays
-// neither the orders that were admitted nor the handshakes and input that carry rejections.
-type backendBudget struct {
-	budget
-	isCongested bool // during this tick
-}
-
-func (b *backendBudget) renew() {
-	factor := 1.0
-	switch {
-	case b.isCongested: // A size far above the demand would take many ticks to have an effect.
-		factor = min(congestionFactor, 2*float64(b.size-b.balance)/float64(b.size))
-	case b.isHalfUsed():
-		factor = b.getGrowthFactor()
-	}
-	b.isCongested = false
 	b.refill(factor)
 }

@@ -5,21 +5,20 @@ import (
 	"time"
 )
 
-// exhaustBudgets runs punctual ticks in which the demand uses both budgets completely.
+// exhaustBudgets runs punctual ticks in which the demand uses the budget completely.
 func exhaustBudgets(controller *Controller, duration time.Duration) {
 	for range duration / tickInterval {
-		controller.cpu.balance, controller.backend.balance = 0, 0
+		controller.cpu.balance = 0
 		controller.cpu.renew(0, targetDelay)
-		controller.backend.renew()
 	}
 }
 
 func TestLoadRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
 	controller := NewController(32)
-	controller.cpu.size, controller.backend.size = minBudget, minBudget
+	controller.cpu.size = minBudget
 	exhaustBudgets(controller, time.Second)
-	if expected := 1000 * orderCost; min(controller.cpu.size, controller.backend.size) < expected {
-		t.Errorf("the CPU budget is %v and the backend budget %v, expected at least %v each", controller.cpu.size, controller.backend.size, expected)
+	if expected := 1000 * orderCost; controller.cpu.size < expected {
+		t.Errorf("the CPU budget is %v, expected at least %v", controller.cpu.size, expected)
 	}
 }
 

@@ -1,10 +1,10 @@
 // Package admission divides a server's resources between its clients, so that one client can use what is
-// free but cannot take it from the others. Controller divides CPU time, Queue and Semaphore divide turns, Pool
+// free but cannot take it from the others. Controller divides CPU time, Window a backend, Queue and Semaphore turns, Pool
 // divides what can be taken back, and Slots what cannot. journal/admission-control.md has the measurements.
 //
 // A Client is a network and an account in it. Each resource is divided between networks first, so further accounts
-// gain nothing. A Controller has a budget of CPU time and one for the backends, which each Tick renews from the observed
-// scheduling delay and congestion. Work within its budgets is admitted at once. Other work waits in the fair queue of its Kind,
+// gain nothing. A Controller has a budget of CPU time, which each Tick renews from the observed
+// scheduling delay. Work within its budgets is admitted at once. Other work waits in the fair queue of its Kind,
 // until it is admitted, displaced by a smaller client or overdue.
 //
 // Invariants:

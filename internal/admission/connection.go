@@ -74,5 +74,5 @@ func (c *Controller) spendPrepayment(work *Work, now time.Time) bool {
 	amount := min(work.Cost, connection.prepaidCost)
 	connection.prepaidCost -= amount
 	c.cpu.balance += amount
-	return work.Cost <= amount+prepaidOrderCost && c.hasBackendBalance()
+	return work.Cost <= amount+prepaidOrderCost && c.ceiling.hasBalance()
 }

@@ -105,7 +105,6 @@ type Controller struct {
 	mutex sync.Mutex
 	// No work waits while its budgets have a balance.
 	cpu     cpuBudget
-	backend backendBudget
 	ceiling rateCeiling
 	pacer   handshakePacer
 	queues  [kindCount]*Queue
@@ -129,8 +128,7 @@ type Controller struct {
 	isStopped                           bool
 
 	// For the metrics.
-	admittedCounts  [kindCount]uint64
-	congestionCount uint64
+	admittedCounts [kindCount]uint64
 }
 
 // NewController returns the controller of a process that has cpuCount CPUs. It needs calls of Tick.
@@ -138,7 +136,6 @@ func NewController(cpuCount int) *Controller {
 	c := &Controller{cpuCount: int64(cpuCount), queueLength: int64(min(queueLengthPerCPU*cpuCount, maxQueueLength)), wake: make(chan struct{}, 1)}
 	maxSize := maxBudgetPerCPU * time.Duration(cpuCount)
 	c.cpu.budget = budget{size: initialBudget, balance: initialBudget, maxSize: maxSize}
-	c.backend.budget = budget{size: maxSize, balance: maxSize, maxSize: maxSize}
 	c.priorities.seed, c.retries.hashKey = maphash.MakeSeed(), newKeyHasher()
 	c.priorities.hashStep = func(step Step) uint64 { return maphash.Comparable(c.priorities.seed, step) }
 	for kind := range c.queues {
@@ -181,7 +178,7 @@ func (c *Controller) Submit(work *Work, waiter Waiter, now time.Time) Result {
 	// Priority requests borrow from the next two ticks, so they wait only if they would displace all others.
 	if c.spendPrepayment(work, now) || c.isStopped || c.hasBalance(work.Kind) || work.Kind == Priority && queue.Len() == 0 && c.cpu.balance > -2*c.cpu.size {
 		c.spend(work.Kind, work.Cost)
-		if c.cpu.isHalfUsed() || c.backend.isHalfUsed() {
+		if c.cpu.isHalfUsed() {
 			c.scheduleTick()
 		}
 		return Admitted
@@ -234,10 +231,8 @@ func (c *Controller) hasOtherNetworks(client Client) bool {
 }
 
 func (c *Controller) hasBalance(kind Kind) bool {
-	return c.cpu.balance > 0 && (!kind.usesBackend() || c.hasBackendBalance()) && (kind != Handshake || c.pacer.hasBalance())
+	return c.cpu.balance > 0 && (!kind.usesBackend() || c.ceiling.hasBalance()) && (kind != Handshake || c.pacer.hasBalance())
 }
-
-func (c *Controller) hasBackendBalance() bool { return c.backend.balance > 0 && c.ceiling.hasBalance() }
 
 func (c *Controller) spend(kind Kind, cost time.Duration) {
 	c.admittedCounts[kind]++
@@ -247,7 +242,6 @@ func (c *Controller) spend(kind Kind, cost time.Duration) {
 		c.pacer.spend()
 	}
 	if kind.usesBackend() {
-		c.backend.balance -= cost
 		c.ceiling.spend(cost)
 		c.retries.admittedCost += cost
 	}
@@ -292,7 +286,6 @@ func (c *Controller) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 		target = pacedTargetDelay
 	}
 	c.cpu.renew(delay, target)
-	c.backend.renew()
 	c.ceiling.renew(now)
 	c.pacer.renew(c.getPacedWait(now), c.cpu.meanDelay, now)
 	c.queues[Handshake].RejectBefore(now.Add(-maxHandshakeWait))
@@ -420,14 +413,6 @@ func (c *Controller) findReward(client Client) *time.Duration {
 	return &c.rewards[c.priorities.hashNetwork(client)]
 }
 
-// ReportCongestion lowers the rate of requests because a backend cannot keep up.
-func (c *Controller) ReportCongestion() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.backend.isCongested = true
-	c.congestionCount++
-}
-
 // IsOverloaded reports whether requests of client's network, or of many networks, wait. Optional work then yields.
 func (c *Controller) IsOverloaded(client Client) bool {
 	c.mutex.Lock()
@@ -444,7 +429,7 @@ func (c *Controller) IsShedding(now time.Time) bool {
 	return (c.isRejecting(now) || now.Sub(c.pacer.lastRejectionTime) < overloadTime) && !c.commonShare.isInUse()
 }
 
-// EstimateCPUDelay returns how long the budget needs to admit all waiters, or 0 if they wait for a backend.
+// EstimateCPUDelay returns how long the budget needs to admit all waiters, or 0 if they wait for the rate ceiling.
 func (c *Controller) EstimateCPUDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

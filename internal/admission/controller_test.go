@@ -344,23 +344,6 @@ func TestCreditOfAnOrderIsBoundedAndNeedsNoSharedState(t *testing.T) {
 	}
 }
 
-func TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts(t *testing.T) {
-	orders := newOrderSource(ordersPerSecond/2, 1, 1, 1)
-	handshakes := &source{rate: ordersPerSecond / 4, newWork: func(uint64) Work { return Work{Kind: Handshake, Cost: time.Millisecond} }}
-	result := simulate(orders, handshakes)
-	orders.admittedCount, handshakes.longestWait = 0, 0
-	for range 300 {
-		result.controller.ReportCongestion()
-		result.runFor(tickInterval)
-	}
-	if limit := int(330 * minBudget / orderCost); orders.admittedCount > limit || handshakes.longestWait > tickInterval || result.controller.EstimateCPUDelay() > 0 {
-		t.Errorf("%d orders were admitted and a handshake waited %v, expected at most %d and %v", orders.admittedCount, handshakes.longestWait, limit, tickInterval)
-	}
-	if result.runFor(3 * time.Second); result.controller.IsOverloaded(Client{Network: 1}) {
-		t.Errorf("orders still wait, at a budget of %v", result.controller.backend.size)
-	}
-}
-
 func TestRunAdmitsWaitersAndRejectsThemAtItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -5,11 +5,10 @@ import "github.com/prometheus/client_golang/prometheus"
 var (
 	kindNames = [kindCount]string{Request: "request", Priority: "priority", Handshake: "handshake", Input: "input", Lookup: "lookup", retry: "retry"}
 
-	admittedMetric   = prometheus.NewDesc("mtca_admission_admitted_total", "Work that was admitted, by kind.", []string{"kind"}, nil)
-	rejectedMetric   = prometheus.NewDesc("mtca_admission_refused_total", "Work that was rejected, by kind.", []string{"kind"}, nil)
-	waitingMetric    = prometheus.NewDesc("mtca_admission_waiting", "Work that waits for admission, by kind.", []string{"kind"}, nil)
-	delayMetric      = prometheus.NewDesc("mtca_admission_cpu_delay_seconds", "Mean wait for a CPU when the budget was last in use.", nil, nil)
-	congestionMetric = prometheus.NewDesc("mtca_admission_congestion_total", "Reports of a congested shard.", nil, nil)
+	admittedMetric = prometheus.NewDesc("mtca_admission_admitted_total", "Work that was admitted, by kind.", []string{"kind"}, nil)
+	rejectedMetric = prometheus.NewDesc("mtca_admission_refused_total", "Work that was rejected, by kind.", []string{"kind"}, nil)
+	waitingMetric  = prometheus.NewDesc("mtca_admission_waiting", "Work that waits for admission, by kind.", []string{"kind"}, nil)
+	delayMetric    = prometheus.NewDesc("mtca_admission_cpu_delay_seconds", "Mean wait for a CPU when the budget was last in use.", nil, nil)
 )
 
 // Describe implements prometheus.Collector.
@@ -29,7 +28,6 @@ func (c *Controller) listMetrics() []prometheus.Metric {
 	defer c.mutex.Unlock()
 	metrics := []prometheus.Metric{
 		prometheus.MustNewConstMetric(delayMetric, prometheus.GaugeValue, c.cpu.meanDelay.Seconds()),
-		prometheus.MustNewConstMetric(congestionMetric, prometheus.CounterValue, float64(c.congestionCount)),
 	}
 	for kind, queue := range c.queues {
 		metrics = append(metrics,

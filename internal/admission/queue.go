@@ -59,12 +59,15 @@ func (q *Queue) Len() int { return q.arrivals.Len() }
 
 // Push adds item, unless it exceeds capacity and its client is the largest. Otherwise it rejects the newest
 // items of larger clients to make room, so a flooding client loses only its own.
-func (q *Queue) Push(item Item, capacity int64) bool {
+func (q *Queue) Push(item Item, capacity int64) bool { return q.pushItem(item, capacity) != nil }
+
+// pushItem is Push with the added item as its result, or nil.
+func (q *Queue) pushItem(item Item, capacity int64) *queuedItem {
 	for freed := int64(0); q.root.size+item.Size > capacity && freed < item.Size; {
 		larger := q.root.findLargerAccount(item.Client, item.Size)
 		if larger == nil {
 			q.rejectedCount++
-			return false
+			return nil
 		}
 		victim := larger.items.Back().Value.(*queuedItem)
 		freed += victim.Size
@@ -86,7 +89,7 @@ func (q *Queue) Push(item Item, capacity int64) bool {
 	added.accountElement, added.arrivalElement = added.account.items.PushBack(added), q.arrivals.PushBack(added)
 	added.account.addSize(item.Size)
 	q.cpuTime += item.cpuTime
-	return true
+	return added
 }
 
 // Pop removes the item whose turn it is. The queue must not be empty.

@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	requests        *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
+	admissionWait   prometheus.Histogram
 	// series contains the resolved metrics of each seriesKey, because a lookup by labels is slow.
 	series sync.Map
 }
@@ -38,6 +39,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "mtca_frontend_request_duration_seconds", Help: "Time from request to response, long polls included.", Buckets: buckets,
 		}, []string{"endpoint"}),
+		admissionWait: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "mtca_admission_wait_seconds", Help: "Time from the arrival of a request until its admission, with the wait for its handshake.", Buckets: buckets,
+		}),
 	}
 }
 

@@ -39,9 +39,6 @@ func (h *orderHandler) createOrder(c *requestContext) error {
 		return err
 	}
 	h.controller.GrantCredit(reply.State.Order.ID, len(reply.State.Order.Identifiers))
-	if reply.Congested {
-		h.controller.ReportCongestion()
-	}
 	return h.writeOrder(c, http.StatusCreated, reply.State)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -224,4 +225,45 @@ func TestFrontendIsIsolatedWithoutShardsAndOtherFrontends(t *testing.T) {
 		settings.Frontends = []rpc.Caller{settings.Frontends[0], rpc.LocalCaller{Mux: other.config.Mux, Role: rpc.RoleFrontend}}
 	})
 	waitForIsolation(false)
+}
+
+// stalledCreations delays the calls of CreateOrder until released is closed.
+type stalledCreations struct {
+	rpc.Caller
+	released chan struct{}
+}
+
+func (s stalledCreations) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	go func() {
+		if method == shardapi.CreateOrder.ID() {
+			<-s.released
+		}
+		s.Caller.Send(method, request, timeout, done)
+	}()
+}
+
+func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
+	const orderCount = 200
+	node := startLoneNode(t, 2, func(*quota.Limits) {})
+	owner, slowShard := node.registerAccount(generateKey()), stalledCreations{node.shards[1], make(chan struct{})}
+	node.setSecondShard(slowShard)
+	results := make(chan error, orderCount)
+	for index := range orderCount {
+		request := newOrderRequest(node.findName(fmt.Sprint("slow", index), 1))
+		go func() { results <- node.postOrder(owner, request) }()
+	}
+	select {
+	case err := <-results:
+		if problem, _ := errors.AsType[*acme.Problem](err); problem == nil || problem.Status != http.StatusServiceUnavailable || !strings.Contains(problem.Detail, "shard") {
+			t.Errorf("the first result is %v, expected status 503 for an overloaded shard", err)
+		}
+	case <-time.After(time.Minute):
+		t.Errorf("all %d orders were sent to a shard that completes none", orderCount)
+	}
+	node.obtain(owner, node.findName("fast", 0))
+	close(slowShard.released)
+	for range orderCount - 1 {
+		<-results
+	}
+	node.obtain(owner, node.findName("later", 1))
 }

@@ -143,6 +143,7 @@ func (f *Frontend) dispatch(c *requestContext, target endpoint) (err error) {
 		return nil
 	}
 	c.IsAdmitted = true
+	f.metrics.admissionWait.Observe(time.Since(c.ctx.StartTime).Seconds())
 	slot, ok := f.requestSlots.Acquire(c.ctx.Work.Client, c.ctx.Work.Size)
 	if !ok {
 		return call.NewUnavailable("too many requests are in progress")

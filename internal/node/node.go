@@ -101,11 +101,15 @@ func newNode(configPath string) (*node, error) {
 	}
 	logger := live.NewLogger()
 	trail := &auditTrail{live: live, logger: logger}
+	registry := telemetry.NewRegistry()
+	network := peers.NewNetwork(live, logger, trail.recordPeerRejection)
+	network.Server.RegisterMetrics(registry)
+	network.Dialer.RegisterMetrics(registry)
 	return &node{
 		config: live.Initial, keys: live.InitialKeys, live: live, logs: logs,
-		network: peers.NewNetwork(live, logger, trail.recordPeerRejection),
+		network: network,
 		admin:   admin.NewServer(live.InitialKeys.AdminToken, logger),
-		audit:   trail, logger: logger, registry: telemetry.NewRegistry(),
+		audit:   trail, logger: logger, registry: registry,
 	}, nil
 }
 

@@ -20,9 +20,9 @@ func (e NotMemberError) Error() string { return string(e) }
 // encodeClosure returns the last record of a connection that the server ends for cause.
 func encodeClosure(cause error) record {
 	if errors.As(cause, new(NotMemberError)) {
-		return record{allCallsID, tagNotMember, []byte(cause.Error())}
+		return record{id: allCallsID, tag: tagNotMember, payload: []byte(cause.Error())}
 	}
-	return record{allCallsID, tagClosed, []byte(cause.Error())}
+	return record{id: allCallsID, tag: tagClosed, payload: []byte(cause.Error())}
 }
 
 // decodeClosure reverses encodeClosure. It returns nil for any other reply.

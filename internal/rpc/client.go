@@ -20,6 +20,7 @@ type Dialer struct {
 	getTLSConfig func() *tls.Config
 	pacer        *pacer // nil unless EnableBatchPeriod was called
 	hosts        hostdial.Dialer
+	callTimes    *methodTimes // nil unless RegisterMetrics was called
 }
 
 // NewDialer returns a Dialer whose clients call getTLSConfig for each connection, so that certificates and roots can

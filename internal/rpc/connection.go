@@ -12,7 +12,7 @@ import (
 
 // The application protocols of TLS (RFC 7301). Nodes with different versions in protocolName exchange no message. They
 // agree on versionlessProtocol, so that the server can state the reason on an authenticated connection.
-const protocolName, versionlessProtocol = "mtca.v3", "mtca"
+const protocolName, versionlessProtocol = "mtca.v4", "mtca"
 
 // connection carries frames over TLS. One goroutine may read from secured while another calls writeFrame.
 type connection struct {

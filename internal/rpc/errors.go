@@ -53,16 +53,16 @@ func encodeReply(id uint64, payload []byte, err error) record {
 	tag := tagRejected
 	switch {
 	case err == nil:
-		return record{id, tagSuccess, payload}
+		return record{id: id, tag: tagSuccess, payload: payload}
 	case errors.Is(err, ErrNotLeader):
 		hint, _ := errors.AsType[NotLeaderError](err)
-		return record{id, tagNotLeader, binary.AppendUvarint(nil, hint.LeaderID)}
+		return record{id: id, tag: tagNotLeader, payload: binary.AppendUvarint(nil, hint.LeaderID)}
 	case errors.Is(err, ErrUnavailable):
 		tag = tagUnavailable
 	case errors.Is(err, ErrOverloaded):
 		tag = tagOverloaded
 	}
-	return record{id, tag, []byte(err.Error())}
+	return record{id: id, tag: tag, payload: []byte(err.Error())}
 }
 
 func decodeReply(reply record) ([]byte, error) {

@@ -4,18 +4,19 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"time"
 )
 
 // Each direction of a connection is a sequence of frames. A frame has a header and a sequence of records:
 //
 //	frame header:  uint32 size of the records, uint8 batch period of the sender in milliseconds
-//	record header: uint64 id, uint16 tag, uint32 size of the payload
+//	record header: uint64 id, uint16 tag, uint32 size of the payload, uint32 timeout in milliseconds
 //
 // The server sends the first frame. It is empty if the server accepts the client.
 const (
 	frameHeaderSize  = 4 + 1
-	recordHeaderSize = 8 + 2 + 4
+	recordHeaderSize = 8 + 2 + 4 + 4
 
 	// maxQueuedBytes bounds the unsent records of one direction, and so also a frame and a message.
 	maxQueuedBytes = 64 << 20
@@ -31,13 +32,16 @@ type record struct {
 	id      uint64 // 0 in a one-way request
 	tag     uint16 // the method of a request, or the outcome of a reply
 	payload []byte
+	// timeout is how long the sender of a request waits for its reply. It is 0 in other records.
+	timeout time.Duration
 }
 
 // appendRecordHeader appends what precedes the payload of r.
 func appendRecordHeader(frame []byte, r record) []byte {
 	frame = binary.BigEndian.AppendUint64(frame, r.id)
 	frame = binary.BigEndian.AppendUint16(frame, r.tag)
-	return binary.BigEndian.AppendUint32(frame, uint32(len(r.payload)))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(len(r.payload)))
+	return binary.BigEndian.AppendUint32(frame, uint32(min(r.timeout.Milliseconds(), math.MaxUint32)))
 }
 
 func appendRecord(frame []byte, r record) []byte {
@@ -54,7 +58,8 @@ func visitRecords(frame []byte, visit func(record)) error {
 		if uint64(size) > uint64(len(rest)) {
 			return fmt.Errorf("record payload of %d bytes is truncated to %d", size, len(rest))
 		}
-		visit(record{binary.BigEndian.Uint64(frame), binary.BigEndian.Uint16(frame[8:]), rest[:size:size]})
+		timeout := time.Duration(binary.BigEndian.Uint32(frame[14:])) * time.Millisecond
+		visit(record{binary.BigEndian.Uint64(frame), binary.BigEndian.Uint16(frame[8:]), rest[:size:size], timeout})
 		frame = rest[size:]
 	}
 	return nil

@@ -64,6 +64,7 @@ type Method[Request, Reply any] struct {
 func NewMethod[Request, Reply any, RequestPointer Message[Request], ReplyPointer Message[Reply]](
 	id uint16, name string, callers ...Role,
 ) *Method[Request, Reply] {
+	methodNames.Store(id, name)
 	return &Method[Request, Reply]{
 		id: id, name: name, callers: callers,
 		encodeRequest: func(request *Request) []byte { return Encode(RequestPointer(request)) },
@@ -130,18 +131,32 @@ func (m *Method[Request, Reply]) parseReply(reply []byte, err error) (*Reply, er
 // Handle registers handler, which must not block and must call reply exactly once, from any
 // goroutine, unless the method is only used with Notify.
 func (m *Method[Request, Reply]) Handle(mux *Mux, handler func(request *Request, reply func(*Reply, error))) {
-	m.HandleFrom(mux, func(_ string, request *Request, reply func(*Reply, error)) { handler(request, reply) })
+	m.registerHandler(mux, func(_ callInfo, request *Request, reply func(*Reply, error)) { handler(request, reply) })
 }
 
 // HandleFrom is Handle for a handler that needs the name in the caller's certificate.
 func (m *Method[Request, Reply]) HandleFrom(mux *Mux, handler func(callerName string, request *Request, reply func(*Reply, error))) {
-	mux.register(m.id, route{m.name, m.callers, func(callerName string, encoded []byte, done func([]byte, error)) {
+	m.registerHandler(mux, func(info callInfo, request *Request, reply func(*Reply, error)) {
+		handler(info.callerName, request, reply)
+	})
+}
+
+// HandleWithTimeout is Handle for a handler that drops its work once the caller has stopped waiting, which is about timeout
+// from now. timeout is 0 if the caller has none.
+func (m *Method[Request, Reply]) HandleWithTimeout(mux *Mux, handler func(timeout time.Duration, request *Request, reply func(*Reply, error))) {
+	m.registerHandler(mux, func(info callInfo, request *Request, reply func(*Reply, error)) {
+		handler(info.timeout, request, reply)
+	})
+}
+
+func (m *Method[Request, Reply]) registerHandler(mux *Mux, handler func(info callInfo, request *Request, reply func(*Reply, error))) {
+	mux.register(m.id, route{m.name, m.callers, func(info callInfo, encoded []byte, done func([]byte, error)) {
 		request, err := m.decodeRequest(encoded)
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		handler(callerName, request, func(reply *Reply, err error) {
+		handler(info, request, func(reply *Reply, err error) {
 			if err != nil {
 				done(nil, err)
 				return

@@ -23,11 +23,17 @@ const (
 // ListStatusRoles returns the roles whose nodes report on the whole cluster, at /cluster and on the status page.
 func ListStatusRoles() []Role { return []Role{RoleFrontend, RoleShard, RoleSequencer, RoleReader} }
 
+// callInfo is what a handler can learn about a call besides its request.
+type callInfo struct {
+	callerName string
+	timeout    time.Duration // 0 for none
+}
+
 type route struct {
 	name    string
 	callers []Role
 	// handle passes done a reply that is valid only during that call, unless it has minReferencedBytes.
-	handle func(callerName string, request []byte, done func([]byte, error))
+	handle func(info callInfo, request []byte, done func([]byte, error))
 }
 
 // Mux authorizes requests and routes them to the handlers of their methods.
@@ -50,12 +56,12 @@ func (m *Mux) register(method uint16, added route) {
 
 // Dispatch passes a request from a node with the role caller to its handler.
 func (m *Mux) Dispatch(caller Role, method uint16, request []byte, done func([]byte, error)) {
-	m.DispatchFrom(caller, "", method, request, done)
+	m.DispatchFrom(caller, "", 0, method, request, done)
 }
 
-// DispatchFrom is Dispatch for a caller whose name is authenticated too.
-func (m *Mux) DispatchFrom(caller Role, callerName string, method uint16, request []byte, done func([]byte, error)) {
-	m.callHandler(caller, callerName, method, request, func(reply []byte, err error) {
+// DispatchFrom is Dispatch for a caller whose name is authenticated too, and that waits for timeout, unless that is 0.
+func (m *Mux) DispatchFrom(caller Role, callerName string, timeout time.Duration, method uint16, request []byte, done func([]byte, error)) {
+	m.callHandler(caller, callInfo{callerName, timeout}, method, request, func(reply []byte, err error) {
 		if len(reply) < minReferencedBytes {
 			reply = slices.Clone(reply)
 		}
@@ -64,7 +70,7 @@ func (m *Mux) DispatchFrom(caller Role, callerName string, method uint16, reques
 }
 
 // callHandler is DispatchFrom without the copy that route.handle requires.
-func (m *Mux) callHandler(caller Role, callerName string, method uint16, request []byte, done func([]byte, error)) {
+func (m *Mux) callHandler(caller Role, info callInfo, method uint16, request []byte, done func([]byte, error)) {
 	m.mutex.RLock()
 	target, found := m.routes[method]
 	m.mutex.RUnlock()
@@ -74,7 +80,7 @@ func (m *Mux) callHandler(caller Role, callerName string, method uint16, request
 	case !slices.Contains(target.callers, caller):
 		done(nil, fmt.Errorf("%w: role %q may not call %s", ErrRejected, caller, target.name))
 	default:
-		target.handle(callerName, request, done)
+		target.handle(info, request, done)
 	}
 }
 
@@ -90,7 +96,7 @@ func (c LocalCaller) Send(method uint16, request []byte, _ time.Duration, done f
 	if done == nil {
 		done = discardReply
 	}
-	c.Mux.DispatchFrom(c.Role, c.Name, method, request, done)
+	c.Mux.DispatchFrom(c.Role, c.Name, 0, method, request, done)
 }
 
 func discardReply([]byte, error) {}

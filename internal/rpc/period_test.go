@@ -140,7 +140,7 @@ func TestServerFollowsThePeriodOfItsClients(t *testing.T) {
 			time.Sleep(computeDelay(step.pause, 0))
 			startTime, request := time.Now(), newFrame()
 			time.Sleep(time.Millisecond)
-			request.addRecord(record{1, echo.ID(), Encode(&acme.Identifier{})})
+			request.addRecord(record{id: 1, tag: echo.ID(), payload: Encode(&acme.Identifier{})})
 			testutil.RequireNoError(t, connection.writeFrame(&request, step.period))
 			for records := []byte(nil); len(records) == 0; {
 				var err error

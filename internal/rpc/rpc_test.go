@@ -270,7 +270,7 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzVisitRecords(f *testing.F) {
-	f.Add(appendRecord(appendRecord(nil, record{1, 2, []byte("payload")}), record{}))
+	f.Add(appendRecord(appendRecord(nil, record{id: 1, tag: 2, payload: []byte("payload")}), record{}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var encoded []byte
 		err := visitRecords(frame, func(r record) {
@@ -281,4 +281,17 @@ func FuzzVisitRecords(f *testing.F) {
 			t.Errorf("frame %x gave records %x and error %v", frame, encoded, err)
 		}
 	})
+}
+
+func TestHandlerReceivesTheTimeoutOfItsCall(t *testing.T) {
+	config, mux, listener := newTLSConfig(t, RoleFrontend), NewMux(), listen(t)
+	echo.HandleWithTimeout(mux, func(timeout time.Duration, _ *acme.Identifier, reply func(*acme.Identifier, error)) {
+		reply(&acme.Identifier{Value: timeout.String()}, nil)
+	})
+	server := NewServer(mux, config)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Close)
+	if err := callEcho(dial(t, config, listener.Addr().String()), testTimeout.String(), testTimeout); err != nil {
+		t.Error(err)
+	}
 }

@@ -33,6 +33,8 @@ type Server struct {
 	ctx       context.Context
 	close     context.CancelFunc
 	periods   periodObserver
+	// handlerTimes is nil unless RegisterMetrics was called.
+	handlerTimes *methodTimes
 	// suspension is the cause for which calls are rejected, or nil.
 	suspension atomic.Pointer[error]
 
@@ -124,7 +126,7 @@ func (s *Server) SetSuspension(cause error) {
 	}
 	s.suspension.Store(new(fmt.Errorf("%w: %w", ErrUnavailable, cause)))
 	s.visitStreams(func(stream *serverStream) {
-		stream.replies.add(record{allCallsID, tagUnavailable, []byte(cause.Error())})
+		stream.replies.add(record{id: allCallsID, tag: tagUnavailable, payload: []byte(cause.Error())})
 	})
 }
 
@@ -235,7 +237,9 @@ func (s *Server) dispatch(stream *serverStream, request record) {
 	}
 	done := discardReply
 	if id := request.id; id != 0 {
+		startTime, method := time.Now(), request.tag
 		done = func(payload []byte, err error) {
+			s.handlerTimes.observe(method, startTime)
 			if !stream.replies.add(encodeReply(id, payload, err)) {
 				// The rest of the stream's calls are unaffected by one reply that does not fit.
 				stream.replies.add(encodeReply(id, nil, fmt.Errorf("%w: reply queue is full", ErrUnavailable)))
@@ -246,7 +250,7 @@ func (s *Server) dispatch(stream *serverStream, request record) {
 		done(nil, *cause)
 		return
 	}
-	s.mux.callHandler(stream.role, stream.chain[0].Subject.CommonName, request.tag, request.payload, done)
+	s.mux.callHandler(stream.role, callInfo{stream.chain[0].Subject.CommonName, request.timeout}, request.tag, request.payload, done)
 }
 
 func readPeerRole(verifiedChains [][]*x509.Certificate) (Role, error) {

@@ -32,8 +32,9 @@ const (
 )
 
 type pendingCall struct {
-	deadline time.Time
-	done     func([]byte, error)
+	method              uint16
+	startTime, deadline time.Time
+	done                func([]byte, error)
 }
 
 // session is one connection of a Client, with the calls that await a reply on it.
@@ -73,16 +74,17 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 	if s.failure != nil {
 		return s.failure
 	}
-	var id uint64
+	sent := record{tag: method, payload: request}
 	if done != nil {
 		s.lastID++
-		id = s.lastID
+		sent.id, sent.timeout = s.lastID, max(timeout, time.Millisecond)
 	}
-	if len(s.pending) >= maxPendingCalls || !s.requests.add(record{id, method, request}) {
+	if len(s.pending) >= maxPendingCalls || !s.requests.add(sent) {
 		return fmt.Errorf("%w: request queue for %s is full", ErrOverloaded, s.address)
 	}
 	if done != nil {
-		s.pending[id] = pendingCall{time.Now().Add(timeout), done}
+		now := time.Now()
+		s.pending[sent.id] = pendingCall{method: method, startTime: now, deadline: now.Add(timeout), done: done}
 	}
 	if !s.checking {
 		s.checking, s.lastCheck = true, time.Now()
@@ -246,6 +248,7 @@ func (s *session) completeCall(reply record) {
 	delete(s.pending, reply.id)
 	s.mutex.Unlock()
 	if found {
+		s.dialer.callTimes.observe(call.method, call.startTime)
 		call.done(decodeReply(reply))
 	}
 }

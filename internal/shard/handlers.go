@@ -12,9 +12,6 @@ import (
 	"heliotrope.example/mtca/internal/shard/state"
 )
 
-// congestionDelay is the queueing time of requests above which frontends admit fewer orders.
-const congestionDelay = 100 * time.Millisecond
-
 const maxQueuedCount = 1 << 16
 
 // registerHandler serves method with the result of newHandler.
@@ -23,29 +20,39 @@ func registerHandler[Request, Reply any](
 	synchronize func(request *Request, done func(error)),
 	respond func(request *Request, reply func(*Reply, error)) error,
 ) {
-	method.Handle(mux, newHandler(s, synchronize, respond))
+	method.HandleWithTimeout(mux, newHandler(s, synchronize, respond))
 }
 
 // newHandler returns a handler that runs two steps on the loop. synchronize calls done once the state
 // is at least as new as the request, after a linearizable read or the request's command. respond then
-// replies from that state, or returns the error of a failed read, which halts the replica.
+// replies from that state, or returns the error of a failed read, which halts the replica. A request whose timeout
+// passes while it waits for the loop or for a read ends there, because its caller has left or has sent it again.
 func newHandler[Request, Reply any](
 	s *Shard,
 	synchronize func(request *Request, done func(error)),
 	respond func(request *Request, reply func(*Reply, error)) error,
-) func(*Request, func(*Reply, error)) {
-	return func(request *Request, reply func(*Reply, error)) {
+) func(time.Duration, *Request, func(*Reply, error)) {
+	return func(timeout time.Duration, request *Request, reply func(*Reply, error)) {
 		if s.reads.queuedCount.Load() >= maxQueuedCount { // The loop is stalled, so the caller should try another replica.
 			reply(nil, fmt.Errorf("%w: %d requests wait for the event loop", rpc.ErrUnavailable, maxQueuedCount))
 			return
 		}
 		s.reads.queuedCount.Add(1)
 		arrivalTime := s.loop.Monotonic()
+		deadline := computeDeadline(arrivalTime, timeout)
 		s.loop.Post(func() {
 			s.reads.queuedCount.Add(-1)
 			s.queueDelay = s.loop.Monotonic() - arrivalTime
+			s.metrics.loopWait.Observe(s.queueDelay.Seconds())
+			if timeout > 0 && s.queueDelay > timeout {
+				s.metrics.expired.Inc()
+				reply(nil, errCallExpired)
+				return
+			}
+			defer s.reads.setCallDeadline(s.reads.setCallDeadline(deadline))
 			synchronize(request, func(err error) {
 				if err == nil {
+					defer s.reads.setCallDeadline(s.reads.setCallDeadline(deadline))
 					err = reportReadError(s.replica, respond(request, reply))
 				}
 				if err != nil {
@@ -54,6 +61,14 @@ func newHandler[Request, Reply any](
 			})
 		})
 	}
+}
+
+// computeDeadline returns 0 if timeout is 0.
+func computeDeadline(arrivalTime, timeout time.Duration) time.Duration {
+	if timeout == 0 {
+		return 0
+	}
+	return arrivalTime + timeout
 }
 
 // respondWith adapts a function that needs no waiting to newHandler.
@@ -95,8 +110,8 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	createOrder := newHandler(s, s.prepareOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
 	})
-	shardapi.CreateOrder.Handle(mux, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
-		createOrder(request, replyWithDenial(reply))
+	shardapi.CreateOrder.HandleWithTimeout(mux, func(timeout time.Duration, request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
+		createOrder(timeout, request, replyWithDenial(reply))
 	})
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
@@ -105,7 +120,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
 			return s.readAuthorization(&request.ID)
 		}))
-	shardapi.FinalizeOrder.Handle(mux, s.handleFinalization)
+	shardapi.FinalizeOrder.HandleWithTimeout(mux, s.handleFinalization)
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s), s.reads.respondWithIssuance)
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s), s.reads.respondToIssuanceSearch)
 	registerHandler(s, mux, shardapi.ListOrigins, synchronizeRead[shardapi.OriginsRequest](s), s.reads.respondWithOrigins)

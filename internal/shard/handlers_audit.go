@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/rpc"
@@ -24,12 +25,12 @@ func (a *auditHandlers) register(mux *rpc.Mux) {
 	s := a.shard
 	appendRecords := newHandler(s, synchronizeAccountWrite[*audit.AppendRequest](s, state.CommandAppendAudit),
 		respondWith(func(*audit.AppendRequest) (*rpc.Empty, error) { return &rpc.Empty{}, nil }))
-	audit.Append.Handle(mux, func(request *audit.AppendRequest, reply func(*rpc.Empty, error)) {
+	audit.Append.HandleWithTimeout(mux, func(timeout time.Duration, request *audit.AppendRequest, reply func(*rpc.Empty, error)) {
 		if err := audit.VisitRecords(request.Records, func(*audit.Record, []byte) {}); err != nil { // It would halt all replicas.
 			reply(nil, fmt.Errorf("%w: %w", rpc.ErrRejected, err))
 			return
 		}
-		appendRecords(request, reply)
+		appendRecords(timeout, request, reply)
 	})
 	registerHandler(s, mux, audit.Find, synchronizeAccountRead[audit.FindRequest](s), a.respondToSearch)
 }

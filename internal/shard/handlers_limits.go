@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/rpc"
@@ -28,7 +29,7 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 			}
 			return reply, nil
 		}))
-	shardapi.ApplyEvents.Handle(mux, func(request *shardapi.EventsRequest, reply func(*shardapi.EventsReply, error)) {
+	shardapi.ApplyEvents.HandleWithTimeout(mux, func(timeout time.Duration, request *shardapi.EventsRequest, reply func(*shardapi.EventsReply, error)) {
 		var result *shardapi.EventsReply
 		propose := func(request *shardapi.EventsRequest, done func(error)) {
 			s.proposeTimedWithResult(state.CommandApplyEvents, request, func(applied any, err error) {
@@ -36,7 +37,7 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 				done(err)
 			}, func(*leader) (shardapi.OrderID, error) { return shardapi.OrderID{}, nil })
 		}
-		newHandler(s, propose, respondWith(func(*shardapi.EventsRequest) (*shardapi.EventsReply, error) { return result, nil }))(request, reply)
+		newHandler(s, propose, respondWith(func(*shardapi.EventsRequest) (*shardapi.EventsReply, error) { return result, nil }))(timeout, request, reply)
 	})
 }
 

@@ -114,10 +114,10 @@ func (s *Shard) proposeValidationCommand(request *shardapi.ValidationRequest, do
 }
 
 // handleFinalization reports a missed LeaseEnd as a reply, because a caller would repeat the same request after an error.
-func (s *Shard) handleFinalization(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) {
+func (s *Shard) handleFinalization(timeout time.Duration, request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) {
 	reply = replyWithDenial(reply)
 	getID := func(request *shardapi.FinalizeRequest) shardapi.OrderID { return request.Issuance.Order }
-	newHandler(s, withOrder(s, getID, withLimits(s, s.proposeFinalization)), s.respondToFinalization)(request, func(result *shardapi.OrderReply, err error) {
+	newHandler(s, withOrder(s, getID, withLimits(s, s.proposeFinalization)), s.respondToFinalization)(timeout, request, func(result *shardapi.OrderReply, err error) {
 		if errors.Is(err, errLeaseEnded) { // This runs on the loop.
 			result, err = &shardapi.OrderReply{LeaderTime: s.getLeaderTime(), IsLate: true}, nil
 		}
@@ -171,7 +171,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	if err != nil {
 		return err
 	}
-	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.IsEstablished(), LeaderTime: s.getLeaderTime()}
+	result := &shardapi.OrderReply{State: current, IsEstablished: s.state.IsEstablished(), LeaderTime: s.getLeaderTime()}
 	switch {
 	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
 	case mustWait(request, current):

@@ -30,7 +30,7 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 	}, func(result *shardapi.OrderReply, err error) {
 		if err == nil && result.State != nil && mustWait(request, result.State) {
 			getID := func(request *shardapi.OrderRequest) shardapi.OrderID { return request.ID }
-			newHandler(s, withOrder(s, getID, synchronizeTimedRead[shardapi.OrderRequest](s)), s.respondWithOrder)(request, reply)
+			newHandler(s, withOrder(s, getID, synchronizeTimedRead[shardapi.OrderRequest](s)), s.respondWithOrder)(0, request, reply)
 			return
 		}
 		reply(result, err)

@@ -16,6 +16,9 @@ type metrics struct {
 	certified prometheus.Counter
 	rejected  prometheus.Counter
 	shed      prometheus.Counter
+	expired   prometheus.Counter
+
+	loopWait, readWait, readTime prometheus.Observer
 
 	issuanceDuration prometheus.Histogram
 	activity         *activity.Recorder
@@ -23,7 +26,15 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer, now time.Time) *metrics {
 	factory := promauto.With(registerer)
+	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "mtca_shard_stage_seconds", Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
+		Help: "Time of a request's wait for the event loop (loop_wait), of a read with its waits (read_wait), and of the read alone (read).",
+	}, []string{"stage"})
 	return &metrics{
+		loopWait: stages.WithLabelValues("loop_wait"), readWait: stages.WithLabelValues("read_wait"), readTime: stages.WithLabelValues("read"),
+		expired: factory.NewCounter(prometheus.CounterOpts{
+			Name: "mtca_shard_expired_requests_total", Help: "Requests that were dropped because the timeout of their call had passed.",
+		}),
 		backlog: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "mtca_shard_backlog_entries", Help: "Finalized entries that await certification.",
 		}),

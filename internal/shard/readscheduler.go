@@ -29,6 +29,7 @@ const (
 
 var (
 	errStateReplaced = fmt.Errorf("%w: the replica has reloaded its state", rpc.ErrUnavailable)
+	errCallExpired   = fmt.Errorf("%w: the timeout of the call has passed in a queue", rpc.ErrUnavailable)
 	errReadExpired   = fmt.Errorf("%w: a new order has waited for its reads for over %v", rpc.ErrOverloaded, maxNewOrderWait)
 )
 
@@ -38,8 +39,9 @@ type queuedRead struct {
 	read  func(*writebuffer.Buffer) error
 	done  func(error) // runs on the loop
 	err   error
-	// deadline is the monotonic time after which the read fails instead of starting, unless it is 0.
-	deadline time.Duration
+	// After either of these monotonic times, unless it is 0, the read fails instead of starting. The second is that of its request.
+	deadline, callDeadline time.Duration
+	queueTime              time.Duration
 }
 
 // readQueue runs reads off the loop, because each may wait for the disk. They complete in any order.
@@ -54,10 +56,19 @@ type readScheduler struct {
 	loop    eventloop.Loop
 	replica *raftgroup.Replica
 	state   *state.State
+	metrics *metrics
+	// callDeadline is that of the request whose callback is running, or 0.
+	callDeadline time.Duration
 	// New orders and older ones have their own queues, so that they delay no step of an order in progress.
 	pointReads, newOrderReads, orderReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for a read. Any goroutine may use it.
 	queuedCount atomic.Int64
+}
+
+// setCallDeadline gives deadline to the reads that are queued from now on, and returns the previous one.
+func (r *readScheduler) setCallDeadline(deadline time.Duration) (previous time.Duration) {
+	previous, r.callDeadline = r.callDeadline, deadline
+	return previous
 }
 
 // queueRead calls read with a view whose keys are at least as new as the applied state, but not of one moment.
@@ -78,6 +89,8 @@ func (r *readScheduler) queueBufferRead(queue *readQueue, read func(*writebuffer
 func (r *readScheduler) appendRead(queue *readQueue, added queuedRead) {
 	r.queuedCount.Add(1)
 	added.state = r.replica.ShareState()
+	added.callDeadline = r.callDeadline
+	added.queueTime = r.loop.Monotonic()
 	queue.reads = append(queue.reads, added)
 	if !queue.isScheduled {
 		queue.isScheduled = true
@@ -98,22 +111,38 @@ func (r *readScheduler) startReads(queue *readQueue) {
 		}
 		r.loop.Go(func() {
 			for i := range batch {
-				if read := &batch[i]; read.deadline != 0 && r.loop.Monotonic() > read.deadline {
-					read.err = errReadExpired
-				} else {
-					read.err = read.state.ReadBuffered(read.read)
-				}
+				r.runRead(&batch[i])
 			}
 		}, func() {
 			r.queuedCount.Add(-int64(len(batch)))
 			for i := range batch {
-				batch[i].done(r.checkRead(&batch[i]))
+				r.finishRead(&batch[i])
 			}
 			clear(batch)
 			queue.runningCount--
 			r.startReads(queue)
 		})
 	}
+}
+
+// runRead runs off the loop.
+func (r *readScheduler) runRead(read *queuedRead) {
+	switch startTime := r.loop.Monotonic(); {
+	case read.deadline != 0 && startTime > read.deadline:
+		read.err = errReadExpired
+	case read.callDeadline != 0 && startTime > read.callDeadline:
+		r.metrics.expired.Inc()
+		read.err = errCallExpired
+	default:
+		read.err = read.state.ReadBuffered(read.read)
+		r.metrics.readTime.Observe((r.loop.Monotonic() - startTime).Seconds())
+	}
+}
+
+func (r *readScheduler) finishRead(read *queuedRead) {
+	r.metrics.readWait.Observe((r.loop.Monotonic() - read.queueTime).Seconds())
+	defer r.setCallDeadline(r.setCallDeadline(read.callDeadline))
+	read.done(r.checkRead(read))
 }
 
 // checkRead rejects a read of an earlier database, which may have used the indexes of the current one.

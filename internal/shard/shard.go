@@ -65,7 +65,7 @@ func Start(config Config) (*Shard, error) {
 		return nil, err
 	}
 	s.history = historyChecker{config: &s.config, loop: s.loop, logger: s.logger, replica: s.replica, state: s.state}
-	s.reads = readScheduler{loop: s.loop, replica: s.replica, state: s.state}
+	s.reads = readScheduler{loop: s.loop, metrics: s.metrics, replica: s.replica, state: s.state}
 	s.registerHandlers(config.Raft.Mux)
 	s.loop.After(state.ExpiryInterval, s.proposeExpiry)
 	return s, nil

@@ -3762,8 +3762,8 @@ func (z *OrderLimits) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.State == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -3782,7 +3782,6 @@ func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Congested)
 	o = msgp.AppendBool(o, z.IsEstablished)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -3844,14 +3843,6 @@ func (z *OrderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Issuance")
 				return
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Congested, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Congested")
-			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3950,7 +3941,7 @@ func (z *OrderReply) Msgsize() (s int) {
 	} else {
 		s += z.Issuance.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
+	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
 	if z.Denial == nil {
 		s += msgp.NilSize
 	} else {

@@ -56,8 +56,6 @@ type OrderRequest struct {
 type OrderReply struct {
 	State    *OrderState
 	Issuance *Issuance
-	// Congested asks the frontend to admit fewer orders, because requests queue for the shard's CPU.
-	Congested bool
 	// IsEstablished means that the shard has received orders for longer than an order counts for a renewal.
 	IsEstablished bool
 	// LeaderTime is a time before the reply was sent, or zero.

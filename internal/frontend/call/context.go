@@ -52,6 +52,8 @@ type Context struct {
 	IsPoll bool
 	// HasDeferredJob is set once a job of this request has found no slot.
 	HasDeferredJob bool
+	// HasPassedWindow is set once the window of a shard has admitted the new order of this request.
+	HasPassedWindow bool
 }
 
 // AuditSubject is what a request concerns.

@@ -32,6 +32,7 @@ var (
 type creator struct {
 	view           *cluster.View
 	renewals       *renewalPolicy
+	windows        *shardWindows
 	formatOrderURL func(shardapi.OrderID) string
 }
 
@@ -148,11 +149,10 @@ func (c *creator) attemptOrder(
 // storeOrder returns a reply with the stored order or with a denial.
 func (c *creator) storeOrder(ctx *call.Context, request *shardapi.CreateOrderRequest, certificate replacedCertificate) (*shardapi.OrderReply, error) {
 	order := &request.Order
-	shard := c.view.GetShard(order.ID.Shard())
 	replaced := certificate.order
 	createOrder := func(replaced *shardapi.OrderID) (*shardapi.OrderReply, error) {
 		sent := shardapi.CreateOrderRequest{Order: *order, Replaced: replaced, Predecessor: certificate.predecessor, Limits: request.Limits, ClientAddress: audit.EncodeAddress(ctx.Address)}
-		reply, err := shardapi.CreateOrder.Call(shard, &sent, ctx.GetTimeout())
+		reply, err := c.windows.createOrder(ctx, &sent)
 		if errors.Is(err, rpc.ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", errOrderMayBeStored, err)
 		}
@@ -169,7 +169,7 @@ func (c *creator) storeOrder(ctx *call.Context, request *shardapi.CreateOrderReq
 		// A claim for an order that is not stored delays the next one, and lasts for as long as that order's shard is down.
 		dryRun := shardapi.CreateOrderRequest{Order: *order, Limits: new(*request.Limits)}
 		dryRun.Limits.IsDryRun = true
-		reply, err := shardapi.CreateOrder.Call(shard, &dryRun, ctx.GetTimeout())
+		reply, err := c.windows.createOrder(ctx, &dryRun)
 		if err != nil || reply.Denial != nil {
 			return reply, err
 		}

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/api/shardapi"
@@ -70,9 +73,10 @@ type runningJob struct {
 
 // jobSet contains the validations and finalizations in progress, which outlive their requests.
 type jobSet struct {
-	ctx                  context.Context // ends at the shutdown
-	logger               *slog.Logger
-	reportValidationTime func(time.Duration) // may be nil
+	ctx                       context.Context // ends at the shutdown
+	logger                    *slog.Logger
+	reportValidationTime      func(time.Duration) // may be nil
+	validationTimes, caaTimes prometheus.Observer
 
 	workers workerpool.Pool
 	mutex   sync.Mutex // guards running
@@ -86,10 +90,25 @@ type jobSet struct {
 
 func newJobSet(ctx context.Context, config *Config) *jobSet {
 	slowCount := validation.CountSlowSlots(config.MaxJobCount)
+	checkTimes := promauto.With(config.Registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "mtca_frontend_check_seconds", Help: "Wait of a validation or a CAA check for name servers and sites.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 11),
+	}, []string{"check"})
 	return &jobSet{
+		validationTimes: checkTimes.WithLabelValues("validation"), caaTimes: checkTimes.WithLabelValues("caa"),
 		ctx: ctx, logger: config.Logger, reportValidationTime: config.ReportValidationTime, running: make(map[jobKey]*runningJob),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
 		slowValidationSlots: admission.NewSlots(slowCount), slowFinalizationSlots: admission.NewSlots(slowCount),
+	}
+}
+
+func (s *jobSet) reportCheckTime(key jobKey, duration time.Duration) {
+	if key.isFinalization() {
+		s.caaTimes.Observe(duration.Seconds())
+		return
+	}
+	s.validationTimes.Observe(duration.Seconds())
+	if s.reportValidationTime != nil {
+		s.reportValidationTime(duration)
 	}
 }
 
@@ -176,6 +195,9 @@ func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply,
 			if j.isResumed {
 				return nil, errJobRunning
 			}
+			if started := j.startedReply.Load(); started != nil { // A second write would add work in proportion to a shard's delay.
+				return started, nil
+			}
 			reply, err := j.markStarted(ctx.GetTimeout())
 			// The time that is left may not cover a failover, and several stock clients give up at a 503.
 			if started := j.startedReply.Load(); started != nil && errors.Is(err, rpc.ErrUnavailable) {
@@ -222,9 +244,7 @@ func (j job[Reply]) run(jobs *jobSet, slot admission.Slot, client admission.Clie
 	defer stopTimer()
 	startTime := time.Now()
 	commit, err := j.check(ctx, reservation)
-	if jobs.reportValidationTime != nil && !j.key.isFinalization() {
-		jobs.reportValidationTime(time.Since(startTime))
-	}
+	jobs.reportCheckTime(j.key, time.Since(startTime))
 	stopTimer()
 	cancel()
 	releaseSlot()

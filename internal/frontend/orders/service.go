@@ -4,6 +4,7 @@
 // a restart must keep. Its parts are:
 //
 //   - creator, which stores an order within the rate limits, and claims the certificate that it replaces;
+//   - shardWindows, which limits the new orders in progress at each shard;
 //   - renewalPolicy, which alone decides what the frontend treats as a renewal or a due replacement;
 //   - Authorizations and finalizer, which check the subscriber's servers and CAA records in jobs;
 //   - jobSet, which runs those jobs beyond the end of their requests, and divides their slots between the clients.
@@ -89,7 +90,7 @@ func NewService(ctx context.Context, config Config) *Service {
 	view := config.View
 	s := &Service{view: view, pauses: config.Pauses, recent: new(recentOrders), jobs: newJobSet(ctx, &config)}
 	renewals := &renewalPolicy{view: view, records: config.Records}
-	s.creator = &creator{view: view, renewals: renewals, formatOrderURL: config.FormatOrderURL}
+	s.creator = &creator{view: view, renewals: renewals, windows: newShardWindows(view, config.Registerer), formatOrderURL: config.FormatOrderURL}
 	s.authorizations = &Authorizations{
 		view: view, pauses: config.Pauses, recent: s.recent, jobs: s.jobs, validator: config.Validator, recorder: config.Recorder,
 		validations: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{

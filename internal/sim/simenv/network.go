@@ -122,7 +122,7 @@ type caller struct {
 
 func (c caller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
 	c.process.Exchange(c.to, request, timeout, func(server *Process, reply func([]byte, error)) {
-		server.Mux.Dispatch(c.process.machine.role, method, slices.Clone(request), func(payload []byte, err error) {
+		server.Mux.DispatchFrom(c.process.machine.role, "", timeout, method, slices.Clone(request), func(payload []byte, err error) {
 			reply(payload, reduceToClass(err))
 		})
 	}, done)
