@@ -25,7 +25,7 @@ RACE_PACKAGES ?= ./...
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build build-pkcs11 run bench bench-endpoints bench-pooled profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build build-pkcs11 run bench bench-endpoints bench-pooled profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint lint-python check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -trimpath -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
@@ -82,6 +82,10 @@ simulate: build ## Run SEEDS seeds of the deterministic simulation, with a tenth
 lint: ## Run go vet and golangci-lint.
 	$(GO) vet ./...
 	$(GOLANGCI_LINT) run ./...
+
+lint-python: ## Run ruff and mypy, which must be installed.
+	ruff check scripts
+	mypy --strict scripts/storm_samples.py scripts/storm_table.py
 
 check-generated: ## Fail if a generated file differs from what its generator writes.
 	@before=$$(git ls-files -z '*_gen.go' '*_gen.s' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \

@@ -24,7 +24,7 @@ func TestStormScriptRunsAndChecksAStorm(t *testing.T) {
 		testutil.RequireNoError(t, os.Symlink(testcluster.BuildProgram(t, program), filepath.Join(directory, program)))
 	}
 	roles := []string{
-		"source generator mirror", "source generator auditor mirror archive", "sequencer shard mirror frontend", "sequencer shard mirror frontend", "sequencer shard mirror reader",
+		"source generator mirror", "source generator auditor mirror archive", "sequencer shard mirror frontend", "sequencer shard mirror frontend", "sequencer shard mirror reader resolver",
 	}
 	var machines strings.Builder
 	for index, names := range roles {
@@ -56,9 +56,9 @@ func TestStormScriptRunsAndChecksAStorm(t *testing.T) {
 	startTime := time.Now().Add(20 * time.Second) // The generators must end their setup by then.
 	output := runStep("run", fmt.Sprint("--start-at=", startTime.Unix()), "--rate=10", "--warm-up=2", "--duration=5", "--kill=1:sequencer", "--restart-delay=1",
 		"--load-flag=--hang-fraction=0", "--load-flag=--order-timeout=20s")
-	output += runStep("report")
+	output += runStep("report", "--duration=5")
 	output += runStep("check", "--check-flag=--degraded="+startTime.Add(-time.Hour).Format(time.RFC3339)+"/"+startTime.Add(time.Hour).Format(time.RFC3339))
-	for _, expected := range []string{`Killed sequencer-\d`, `127\.0\.1\.5 .* reader`, `passed +ordered-leaves`, `passed +copies-agree .* 6 copies`} {
+	for _, expected := range []string{`Killed sequencer-\d`, `\| sequencer\+shard\+reader\+mirror\+resolver \| 1, `, `\| shard-1 \| [1-9]`, `new order +\d`, `passed +ordered-leaves`, `passed +copies-agree .* 6 copies`} {
 		if !regexp.MustCompile(expected).MatchString(output) {
 			t.Errorf("the output does not match %q:\n%s", expected, output)
 		}

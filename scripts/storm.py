@@ -19,9 +19,14 @@ import sys
 import time
 import urllib.request
 
-ROLES = ("source", "sequencer", "shard", "archive", "frontend", "reader", "mirror", "generator", "auditor")
+import storm_samples
+import storm_table
+
+ROLES = ("source", "sequencer", "shard", "archive", "frontend", "reader", "mirror", "generator", "resolver", "auditor")
 REPLICA_COUNT = 3
 DOWNLOAD_TIMEOUT_SECONDS = 1800
+# The samples continue while the last orders finish.
+DRAIN_SECONDS = 20
 
 # A node has the ports from its own on: internal RPC or a mirror's recording proxy, status, and public.
 Node = collections.namedtuple("Node", "name group host port")
@@ -38,6 +43,7 @@ class Storm:
         self.hosts = read_machines(arguments.machines)
         self.file_port, self.dns_port, self.http01_port = range(arguments.base_port, arguments.base_port + 3)
         self.nodes = []
+        self.simulator_ids = {}  # by command
         shard_hosts = self.hosts["shard"]
         self.shards = [f"shard-{number}" for number in range(1, (arguments.shards or len(shard_hosts)) + 1)]
         self.add_nodes("sequencer", self.hosts["sequencer"], "sequencer")
@@ -85,7 +91,7 @@ acme = {{url = "{self.get_acme_url()}", caa_identity = "heliotrope.test"}}
 log.url = "{self.list_reader_urls()[0]}"
 log.fallback_urls = {json.dumps(self.list_reader_urls()[1:])}
 policy.allowed_suffixes = ["test"]
-validation.resolvers = {json.dumps([f"{host}:{self.dns_port}" for host in generators])}
+validation.resolvers = {json.dumps([f"{host}:{self.dns_port}" for host in self.hosts["resolver"] or generators])}
 validation.allowed_ranges = {json.dumps([host + "/32" for host in generators])}
 validation.http01_port = {self.http01_port}
 rate_limits.accounts_per_address = {{count = 1_000_000_000, period_hours = 3}}
@@ -107,7 +113,9 @@ mirrors = {format_nodes("mirror", format_mirror)}
         return [f"http://{node.host}:{node.port + 2}" for node in self.list_nodes("reader")]
 
     def run_simulator(self, *arguments, must_succeed=True):
-        if subprocess.run([self.arguments.programs / "mtca-sim", *map(str, arguments)]).returncode and must_succeed:
+        process = subprocess.Popen([self.arguments.programs / "mtca-sim", *map(str, arguments)])
+        self.simulator_ids[arguments[0]] = process.pid
+        if process.wait() and must_succeed:
             sys.exit(f"mtca-sim {arguments[0]} failed")
 
     def start_process(self, name, *command):
@@ -210,6 +218,8 @@ mirrors = {format_nodes("mirror", format_mirror)}
 
     def start(self):
         """Start the nodes that are not running, and wait until each is ready and its group's WAL archive is complete."""
+        if self.host in self.hosts["resolver"]:
+            self.start_process("resolver", self.arguments.programs / "mtca-sim", "resolve", f"--listen={self.host}:{self.dns_port}", "--generators", ",".join(self.hosts["generator"]))
         for node in self.local_nodes:
             self.start_node(node)
             if node.name.startswith("mirror") and not self.find_process(f"proxy-{node.name}"):
@@ -226,13 +236,13 @@ mirrors = {format_nodes("mirror", format_mirror)}
                 time.sleep(0.5)
 
     def run(self):
-        """Offer the load from --start-at on, audit the log, inject the --kill faults, and measure each machine's CPU time."""
+        """Offer the load from --start-at on, audit the log, inject the --kill faults, and sample each machine and node."""
         arguments, generators = self.arguments, self.hosts["generator"]
         start_time = arguments.start_at + arguments.warm_up
-        for name in "load.json", "machine.json":
+        for name in "load.json", "samples.gz":
             (self.directory / name).unlink(missing_ok=True)
         self.rename_histories("clients-*")
-        tasks = [lambda: self.measure_machine(start_time, start_time + arguments.duration)]
+        tasks = [lambda: self.measure_machine(start_time, start_time + arguments.duration + DRAIN_SECONDS)]
         tasks += [lambda fault=fault: self.inject_fault(start_time, fault) for fault in arguments.kill]
         if self.host in generators:
             tasks.append(lambda: self.offer_load(generators.index(self.host)))
@@ -278,26 +288,25 @@ mirrors = {format_nodes("mirror", format_mirror)}
                 time.sleep(self.arguments.restart_delay)
                 return self.start_node(node)
 
+    def list_processes(self):
+        process_ids = {path.stem: self.find_process(path.stem) for path in self.directory.glob("*.pid")} | self.simulator_ids
+        return {name: process_id for name, process_id in process_ids.items() if process_id}
+
     def measure_machine(self, start_time, end_time):
-        samples = []
-        for moment in start_time, end_time:
-            sleep_until(moment)
-            ticks = list(map(int, pathlib.Path("/proc/stat").read_text().split()[1:9]))
-            samples.append({"busy": sum(ticks[:3] + ticks[5:7]), "stolen": ticks[7]})
-        usage = {key: (samples[1][key] - samples[0][key]) / os.sysconf("SC_CLK_TCK") / (end_time - start_time) for key in samples[0]}
-        size = sum(path.stat().st_size for path in self.node_directory.rglob("*") if path.is_file())
-        (self.directory / "machine.json").write_text(json.dumps(usage | {"cores": os.cpu_count(), "stored_gb": size / 1e9}))
+        metrics_urls = {node.name: f"http://{node.host}:{node.port + 1}/metrics" for node in self.local_nodes}
+        partial = self.directory / "samples.partial"
+        storm_samples.record_samples(partial, [role for role in ROLES if self.host in self.hosts[role]], start_time, end_time, self.list_processes, metrics_urls)
+        partial.rename(self.directory / "samples.gz")
 
     def report(self):
-        """First generator only: merge the generators' reports, and list the machines' usage."""
+        """First generator only: merge the generators' reports, and print where the machines' time went."""
         if self.host != self.hosts["generator"][0]:
             return
         reports = [self.download_file(host, "load.json", self.directory / f"load-{host}.json") for host in self.hosts["generator"]]
         self.run_simulator("merge", *reports, "--json", self.output / "storm.json")
-        print(f"\n{'machine':16}cores  busy stolen    GB  roles")
-        for host in dict.fromkeys([node.host for node in self.nodes if node not in self.spare_frontends] + self.hosts["generator"] + self.hosts["auditor"]):
-            usage, roles = self.download_json(host, "machine.json"), [role for role in ROLES if host in self.hosts[role]]
-            print(f"{host:16}{usage['cores']:5}{usage['busy']:6.2f}{usage['stolen']:7.2f}{usage['stored_gb']:6.1f}  {' '.join(roles)}")
+        hosts = [node.host for node in self.nodes if node not in self.spare_frontends] + self.hosts["generator"] + self.hosts["resolver"] + self.hosts["auditor"]
+        paths = [self.download_file(host, "samples.gz", self.output / f"samples-{host}.gz") for host in dict.fromkeys(hosts)]
+        storm_table.print_tables(paths, 0, self.arguments.duration)
 
     def check(self):
         """Check each copy of the log on its own machine, and all histories on the first generator's. This ends the recording proxies."""

@@ -25,6 +25,7 @@ type commandLine struct {
 	Populate     populateCommand     `cmd:"" help:"Create a local cluster that has issued many certificates in the last days."`
 	LogBench     logBenchCommand     `cmd:"" help:"Measure how fast the sequencer and the mirrors certify entries, without ACME."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
+	Resolve      resolveCommand      `cmd:"" help:"Serve DNS for the sites of load generators on other machines."`
 	Simulate     simulateCommand     `cmd:"" help:"Run the server code under seeded faults in virtual time, and check its invariants."`
 	GreedyClient greedyClientCommand `cmd:"" hidden:""`
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`

@@ -34,7 +34,8 @@ type plannedOrder struct {
 	state         *acmeclient.Order // nil until the server acknowledges the order
 	reused        bool              // the order was ready when created
 	paused        time.Duration     // what the client slept whatever the server said
-	resetTime     time.Time         // as in subscriber
+	phases        phaseTimes
+	resetTime     time.Time // as in subscriber
 	publicKeyInfo []byte
 	issued        issuedCertificate
 	alternateURL  string
@@ -103,6 +104,7 @@ func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order 
 	if order.site.mustFail() {
 		return fmt.Errorf("%w: order %s is authorized despite a wrong challenge response", errWrongResponse, order.state.URL)
 	}
+	order.startPhase(phaseFinalize)
 	var csr []byte
 	if strings.HasPrefix(string(order.keyType), "mldsa") {
 		g.largeStacks.Run(func() { csr, err = g.createCSR(order) })
@@ -117,6 +119,7 @@ func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order 
 		return err
 	}
 	order.record.Step = history.StepDownload
+	order.startPhase(phaseDownload)
 	download, err := s.DownloadCertificate(ctx, order.account, order.state.Certificate, acme.MediaTypeChain)
 	if err != nil {
 		return err
@@ -130,6 +133,7 @@ func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order 
 func (g *Generator) prepareOrder(ctx context.Context, s *subscriber, order *plannedOrder) (err error) {
 	order.names = order.site.listNames(order.nameCount)
 	order.record.Step = history.StepRegister
+	order.startPhase(phaseAccount)
 	if !s.profile.isPooled {
 		if err := s.FetchDirectory(ctx, g.config.Directory); err != nil {
 			return err
@@ -144,6 +148,7 @@ func (g *Generator) prepareOrder(ctx context.Context, s *subscriber, order *plan
 		return err
 	}
 	order.record.Step = history.StepCreate
+	order.startPhase(phaseNewOrder)
 	if order.replaced.id == "" {
 		order.state, err = s.CreateOrder(ctx, order.account, makeOrderRequest(order.names))
 	} else {
@@ -153,6 +158,7 @@ func (g *Generator) prepareOrder(ctx context.Context, s *subscriber, order *plan
 		return err
 	}
 	order.record.Step, order.record.Acknowledged = history.StepAuthorize, order.measureElapsed()
+	order.startPhase(phaseAuthorize)
 	order.reused = order.state.Status == acme.StatusReady
 	if order.state.Status != acme.StatusPending {
 		return nil

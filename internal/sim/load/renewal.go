@@ -55,7 +55,9 @@ func (g *Generator) checkRenewalInfo(ctx context.Context, s *subscriber, certifi
 
 // createRenewalOrder sets order.state. It ignores the suggested window, as if the operator had moved it to now.
 func (g *Generator) createRenewalOrder(ctx context.Context, s *subscriber, order *plannedOrder) (err error) {
+	order.startPhase(phaseRenewalInfo)
 	g.checkRenewalInfo(ctx, s, order.replaced)
+	order.startPhase(phaseNewOrder)
 	request := makeOrderRequest(order.names)
 	request.Replaces = order.replaced.id
 	order.state, err = s.CreateOrder(ctx, order.account, request)

@@ -36,6 +36,7 @@ type Report struct {
 	// Clients divides Orders. WithoutPauses is Orders less the time that clients sleep whatever the server says.
 	Clients       map[ClientType]*Tally `json:"clients"`
 	WithoutPauses Tally                 `json:"orders_without_client_pauses"`
+	Phases        Phases                `json:"phases"`
 	// Observer are the valid orders of a separate process with a low rate; see AddObserver.
 	Observer Tally `json:"observer"`
 	// Renewals counts the orders that renew a certificate. Unprepared counts those for which the setup had
@@ -83,6 +84,8 @@ type Traffic struct {
 	Rejections     int64  `json:"refusals"`
 	Resets         int64  `json:"resets"`
 	FirstRejection string `json:"first_refusal,omitempty"`
+	// RejectionReasons divides Rejections by endpoint and cause.
+	RejectionReasons map[string]int64 `json:"refusal_reasons,omitempty"`
 	// MissingRetryAfter counts the responses with status 429 or 503 without Retry-After.
 	MissingRetryAfter int64 `json:"missing_retry_after"`
 }
@@ -122,7 +125,7 @@ func newReport(start time.Time) *Report {
 	return &Report{
 		Version: reportVersion, Start: start, Orders: newTally(), Flood: newTally(), Landmarks: newTally(),
 		Observer: newTally(), Failing: newTally(), WithoutPauses: newTally(), RenewalInfo: newTally(), Retentions: newTally(), Clients: map[ClientType]*Tally{},
-		Examples: map[Outcome]string{}, Nodes: map[string]*NodeUsage{},
+		Phases: newPhases(), Traffic: Traffic{RejectionReasons: map[string]int64{}}, Examples: map[Outcome]string{}, Nodes: map[string]*NodeUsage{},
 	}
 }
 
@@ -225,6 +228,7 @@ func (r *Report) addReport(other *Report) {
 		r.findClient(clientType).addTally(*cmp.Or(tally, &Tally{}))
 	}
 	r.WithoutPauses.addTally(other.WithoutPauses)
+	r.Phases.addPhases(other.Phases)
 	r.Observer.addTally(other.Observer)
 	r.RenewalInfo.addTally(other.RenewalInfo)
 	r.Retentions.addTally(other.Retentions)
@@ -243,6 +247,7 @@ func (r *Report) addReport(other *Report) {
 	r.Traffic.Connections += other.Traffic.Connections
 	r.Traffic.RequestTimeouts += other.Traffic.RequestTimeouts
 	r.Traffic.Rejections += other.Traffic.Rejections
+	addCounts(r.Traffic.RejectionReasons, other.Traffic.RejectionReasons)
 	r.Traffic.FirstRejection = cmp.Or(r.Traffic.FirstRejection, other.Traffic.FirstRejection)
 	r.Traffic.Resets += other.Traffic.Resets
 	r.Traffic.MissingRetryAfter += other.Traffic.MissingRetryAfter

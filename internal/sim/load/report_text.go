@@ -50,6 +50,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.Traffic.FirstRejection != "" {
 		fmt.Fprintf(writer, "first refusal\t%q\n", r.Traffic.FirstRejection)
 	}
+	for _, reason := range slices.Sorted(maps.Keys(r.Traffic.RejectionReasons)) {
+		fmt.Fprintf(writer, "  refused\t%d %q\n", r.Traffic.RejectionReasons[reason], reason)
+	}
 	fmt.Fprintf(writer, "generator lag\tat most %.3f s\n", summary.Lag)
 	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)
 	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {
@@ -60,6 +63,7 @@ func (r *Report) WriteText(output io.Writer) error {
 			fmt.Fprintf(writer, "incomplete\t%s: %d failed samples: %.100q\n", name, node.FailedSamples, node.Error)
 		}
 	}
+	r.Phases.writeText(writer)
 
 	fmt.Fprint(writer, "\nrole\tnodes\tcores\tus/certificate\tverify units\tpeak MiB of a node\n")
 	for _, role := range slices.Sorted(maps.Keys(summary.Roles)) {

@@ -1,8 +1,6 @@
 package load
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -109,36 +105,17 @@ func startResponder(config *Config, accounts *accountSet) (*responder, error) {
 }
 
 func (r *responder) newDNSConfig() testdns.Config {
-	ownAddress, generators := r.config.HTTP01Listen.Addr(), r.config.listGenerators()
-	findResponder := func(name []byte) netip.Addr {
-		site, _ := parseSite(string(name))
-		if site.responder.IsUnspecified() {
-			return generators[site.selectGenerator(len(generators))]
-		}
-		return cmp.Or(site.responder, ownAddress)
-	}
-	config := testdns.Config{
-		Address: r.config.DNSListen.String(), SocketCount: (runtime.GOMAXPROCS(0) + 7) / 8, ResolveText: r.records.resolveText,
-		ResolveAddress: findResponder,
-		// Only the instance that runs an order knows its dns-01 record.
-		FindAuthority: func(name []byte) netip.AddrPort {
-			if bytes.HasPrefix(name, []byte(acmeclient.DNS01NamePrefix)) {
-				if address := findResponder(name); address != ownAddress {
-					return netip.AddrPortFrom(address, r.config.DNSListen.Port())
-				}
-			}
-			return netip.AddrPort{}
-		},
-	}
+	var getDelay func() time.Duration
 	if r.config.DNSDelay > 0 {
-		config.SelectDelay = func(name []byte) time.Duration {
-			// A recursive resolver has the answers about the top-level domain in its cache.
-			if !r.isSlow.Load() || !bytes.HasSuffix(name, []byte(domainSuffix)) {
+		getDelay = func() time.Duration {
+			if !r.isSlow.Load() {
 				return 0
 			}
-			return sampleDelay(r.config.DNSDelay)
+			return r.config.DNSDelay
 		}
 	}
+	config := newDNSConfig(r.config.DNSListen, r.config.HTTP01Listen.Addr(), r.config.listGenerators(), getDelay)
+	config.ResolveText = r.records.resolveText
 	return config
 }
 

@@ -179,6 +179,10 @@ func (s *statistics) recordOrder(order *plannedOrder, outcome Outcome, err error
 		if outcome == OutcomeRejected && latency <= rejectionTarget || outcome != OutcomeIssued && hasPromptReset {
 			s.report.Orders.PromptRejections++
 		}
+		if outcome == OutcomeIssued {
+			order.startPhase(phaseDownload)
+			s.report.Phases.addOrder(&order.phases, latency)
+		}
 		s.report.WithoutPauses.addOrder(outcome, latency-order.paused)
 		s.report.findClient(order.clientType).addOrder(outcome, latency)
 	case order.flood:

@@ -40,6 +40,7 @@ type traffic struct {
 	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
 	rejections, resets       atomic.Int64
 	firstRejection           atomic.Pointer[string]
+	rejectionReasons         rejectionReasons
 	missingRetryAfter        atomic.Int64
 	longestRequest           atomic.Int64 // time.Duration, of requests with a response
 }
@@ -51,7 +52,7 @@ func (t *traffic) takeCounts() Traffic {
 		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
 		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
 		MissingRetryAfter: t.missingRetryAfter.Swap(0), Rejections: t.rejections.Swap(0), Resets: t.resets.Swap(0),
-		FirstRejection: *cmp.Or(t.firstRejection.Swap(nil), new(string)),
+		FirstRejection: *cmp.Or(t.firstRejection.Swap(nil), new(string)), RejectionReasons: t.rejectionReasons.takeCounts(),
 	}
 }
 
@@ -173,6 +174,7 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 		}
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
 		if isRejection(response.StatusCode) && request.Method != http.MethodGet && !s.isProbe {
+			frontend.traffic.rejectionReasons.addReason(describeRejection(request.URL, response.StatusCode, response.Body))
 			if frontend.traffic.rejections.Add(1) == 1 {
 				frontend.traffic.firstRejection.Store(new(fmt.Sprintf("%s after %v: %s", request.URL, elapsed.Round(time.Millisecond), response.Body)))
 			}
