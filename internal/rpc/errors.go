@@ -49,7 +49,7 @@ const (
 	tagNotMember
 )
 
-func encodeReply(id uint64, payload []byte, err error) record {
+func encodeReply(id uint32, payload []byte, err error) record {
 	tag := tagRejected
 	switch {
 	case err == nil:

@@ -11,12 +11,12 @@ import (
 // Each direction of a connection is a sequence of frames. A frame has a header and a sequence of records:
 //
 //	frame header:  uint32 size of the records, uint8 batch period of the sender in milliseconds
-//	record header: uint64 id, uint16 tag, uint32 size of the payload, uint32 timeout in milliseconds
+//	record header: uint32 timeout in milliseconds, uint32 id, uint16 tag, uint32 size of the payload
 //
-// The server sends the first frame. It is empty if the server accepts the client.
+// The server sends the first frame. It is empty if the server accepts the client. Otherwise it has the same layout in all versions.
 const (
 	frameHeaderSize  = 4 + 1
-	recordHeaderSize = 8 + 2 + 4 + 4
+	recordHeaderSize = 4 + 4 + 2 + 4
 
 	// maxQueuedBytes bounds the unsent records of one direction, and so also a frame and a message.
 	maxQueuedBytes = 64 << 20
@@ -29,7 +29,7 @@ const (
 
 // record is one request or reply.
 type record struct {
-	id      uint64 // 0 in a one-way request
+	id      uint32 // 0 in a one-way request
 	tag     uint16 // the method of a request, or the outcome of a reply
 	payload []byte
 	// timeout is how long the sender of a request waits for its reply. It is 0 in other records.
@@ -38,10 +38,10 @@ type record struct {
 
 // appendRecordHeader appends what precedes the payload of r.
 func appendRecordHeader(frame []byte, r record) []byte {
-	frame = binary.BigEndian.AppendUint64(frame, r.id)
+	frame = binary.BigEndian.AppendUint32(frame, uint32(min(r.timeout.Milliseconds(), math.MaxUint32)))
+	frame = binary.BigEndian.AppendUint32(frame, r.id)
 	frame = binary.BigEndian.AppendUint16(frame, r.tag)
-	frame = binary.BigEndian.AppendUint32(frame, uint32(len(r.payload)))
-	return binary.BigEndian.AppendUint32(frame, uint32(min(r.timeout.Milliseconds(), math.MaxUint32)))
+	return binary.BigEndian.AppendUint32(frame, uint32(len(r.payload)))
 }
 
 func appendRecord(frame []byte, r record) []byte {
@@ -58,8 +58,8 @@ func visitRecords(frame []byte, visit func(record)) error {
 		if uint64(size) > uint64(len(rest)) {
 			return fmt.Errorf("record payload of %d bytes is truncated to %d", size, len(rest))
 		}
-		timeout := time.Duration(binary.BigEndian.Uint32(frame[14:])) * time.Millisecond
-		visit(record{binary.BigEndian.Uint64(frame), binary.BigEndian.Uint16(frame[8:]), rest[:size:size], timeout})
+		timeout := time.Duration(binary.BigEndian.Uint32(frame)) * time.Millisecond
+		visit(record{binary.BigEndian.Uint32(frame[4:]), binary.BigEndian.Uint16(frame[8:]), rest[:size:size], timeout})
 		frame = rest[size:]
 	}
 	return nil

@@ -53,8 +53,8 @@ type session struct {
 	serverChain atomic.Pointer[[]*x509.Certificate]
 
 	mutex              sync.Mutex
-	pending            map[uint64]pendingCall
-	lastID             uint64
+	pending            map[uint32]pendingCall
+	lastID             uint32
 	checking           bool // a check is scheduled
 	lastCheck          time.Time
 	unresponsiveChecks int
@@ -62,7 +62,7 @@ type session struct {
 }
 
 func newSession(ctx context.Context, address string, dialer *Dialer) *session {
-	s := &session{address: address, dialer: dialer, requests: newBatcher(dialer.pacer.getPeriod, 1), pending: make(map[uint64]pendingCall)}
+	s := &session{address: address, dialer: dialer, requests: newBatcher(dialer.pacer.getPeriod, 1), pending: make(map[uint32]pendingCall)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
 }
@@ -76,7 +76,7 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 	}
 	sent := record{tag: method, payload: request}
 	if done != nil {
-		s.lastID++
+		s.lastID = max(s.lastID+1, allCallsID+1) // It wraps around long after each earlier call has timed out.
 		sent.id, sent.timeout = s.lastID, max(timeout, time.Millisecond)
 	}
 	if len(s.pending) >= maxPendingCalls || !s.requests.add(sent) {
@@ -147,7 +147,7 @@ func (s *session) run(tlsConfig *tls.Config, hooks PeerHooks, connected func()) 
 func (s *session) failPending(err error) {
 	s.mutex.Lock()
 	pending := s.pending
-	s.pending = make(map[uint64]pendingCall)
+	s.pending = make(map[uint32]pendingCall)
 	s.mutex.Unlock()
 	for _, call := range pending {
 		call.done(nil, err)

@@ -18,7 +18,7 @@ func dialWithProtocols(t *testing.T, protocols ...string) (*tls.Conn, error) {
 }
 
 func TestClientOfAnotherVersionIsRejected(t *testing.T) {
-	for _, protocols := range [][]string{{"mtca.v4", versionlessProtocol}, nil} {
+	for _, protocols := range [][]string{{"mtca.v3", versionlessProtocol}, nil} {
 		connection := testutil.Must(dialWithProtocols(t, protocols...))
 		records, _, err := (&frameReader{source: connection}).readFrame()
 		testutil.RequireNoError(t, errors.Join(err, connection.Close()))
