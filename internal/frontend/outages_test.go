@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -248,9 +249,10 @@ func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 	owner, slowShard := node.registerAccount(generateKey()), stalledCreations{node.shards[1], make(chan struct{})}
 	node.setSecondShard(slowShard)
 	results := make(chan error, orderCount)
+	var requests sync.WaitGroup
 	for index := range orderCount {
 		request := newOrderRequest(node.findName(fmt.Sprint("slow", index), 1))
-		go func() { results <- node.postOrder(owner, request) }()
+		requests.Go(func() { results <- node.postOrder(owner, request) })
 	}
 	select {
 	case err := <-results:
@@ -262,8 +264,6 @@ func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 	}
 	node.obtain(owner, node.findName("fast", 0))
 	close(slowShard.released)
-	for range orderCount - 1 {
-		<-results
-	}
+	requests.Wait()
 	node.obtain(owner, node.findName("later", 1))
 }
