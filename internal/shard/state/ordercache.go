@@ -39,6 +39,8 @@ type orderCache struct {
 	// loadNumbers identifies the reads in progress off the loop. Each is canceled once a command may change its order.
 	loadNumbers map[shardapi.OrderID]uint64
 	loadCount   uint64
+	// viewOrders replaces orders in a view. It contains the results of the view's reads, which cannot change.
+	viewOrders map[shardapi.OrderID]*storedOrder
 }
 
 // reset empties the cache.
@@ -156,10 +158,29 @@ func (t *OrderTable) FinishLoad(load *OrderLoad) {
 	}
 }
 
-// get returns the order with id, or nil. The zero cache keeps nothing.
+// getInView reads each order once, however many names of other orders refer to it.
+func (c *orderCache) getInView(reader writebuffer.Reader, id shardapi.OrderID) (*storedOrder, error) {
+	if stored, found := c.viewOrders[id]; found {
+		return stored, nil
+	}
+	stored, err := readOrder(reader, id)
+	if err != nil {
+		return nil, err
+	}
+	if c.viewOrders == nil || c.identifierCount > MaxCachedIdentifiers {
+		c.viewOrders, c.identifierCount = make(map[shardapi.OrderID]*storedOrder), 0
+	}
+	c.viewOrders[id] = stored
+	if c.identifierCount++; stored != nil {
+		c.identifierCount += len(stored.validations)
+	}
+	return stored, nil
+}
+
+// get returns the order with id, or nil. The zero cache is that of a view, so each call must pass the same snapshot.
 func (c *orderCache) get(reader writebuffer.Reader, id shardapi.OrderID) (*storedOrder, error) {
 	if c.orders == nil {
-		return readOrder(reader, id)
+		return c.getInView(reader, id)
 	}
 	if stored := c.orders[id]; stored != nil || c.covers(id) {
 		return stored, nil

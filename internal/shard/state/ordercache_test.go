@@ -10,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 func TestLoadCachesAnOrderUnlessACommandHasChangedIt(t *testing.T) {
@@ -49,5 +50,32 @@ func TestUnfinishedOrderStaysCachedLonger(t *testing.T) {
 	}
 	if insertOrders(capacity, shardapi.FinalizationNone); cache.covers(unfinished) || len(cache.orders) != capacity {
 		t.Errorf("the abandoned order is cached: %t, among %d, expected %d others", cache.covers(unfinished), len(cache.orders), capacity)
+	}
+}
+
+type countingReader struct {
+	writebuffer.Reader
+	scanCount int
+}
+
+func (r *countingReader) Scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	r.scanCount++
+	return r.Reader.Scan(lower, upper, visit)
+}
+
+func TestViewReadsAnOrderOnce(t *testing.T) {
+	m := &model{T: t, random: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1_800_000_000, 0)}
+	m.replicas = [2]*testReplica{startTestReplica(t, vfs.NewCrashableMem(), nil, 0), startTestReplica(t, vfs.NewCrashableMem(), nil, 0)}
+	m.advanceTime(true)
+	m.createOrder()
+	reader := &countingReader{Reader: m.replicas[0].buffer.Latest()}
+	view := testutil.Must(m.replicas[0].OpenView(reader))
+	for range 100 { // as for the names of an order that reuses its authorizations
+		if testutil.Must(view.Orders.getAuthorization(reader, m.orders[0].Order.AuthorizationID(0))) == nil {
+			t.Fatal("the view has not found the order")
+		}
+	}
+	if reader.scanCount != 1 {
+		t.Errorf("the view has read the order %d times, expected once", reader.scanCount)
 	}
 }
