@@ -63,13 +63,28 @@ func (b *batch) run(ctx context.Context) {
 	}
 }
 
-// startExchanges asks a random server, and adds the next one whenever the last is unreachable or has left a lookup
+// orderServers returns the servers in random order, but those that pass their probes first.
+func (b *batch) orderServers() []string {
+	var working, others []string
+	for _, server := range b.servers {
+		if b.client.monitors[server].getState() == Working {
+			working = append(working, server)
+		} else {
+			others = append(others, server)
+		}
+	}
+	for _, servers := range [...][]string{working, others} {
+		rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	}
+	return append(working, others...)
+}
+
+// startExchanges asks the first of orderServers, and adds the next one whenever the last is unreachable or has left a lookup
 // without an answer for firstRetransmitDelay.
 func (b *batch) startExchanges() {
-	firstIndex := rand.IntN(len(b.servers))
-	for offset := range b.servers {
+	for offset, server := range b.orderServers() {
 		unreachable := make(chan struct{}, 1)
-		go b.queryServer(b.servers[(firstIndex+offset)%len(b.servers)], unreachable)
+		go b.queryServer(server, unreachable)
 		if offset == len(b.servers)-1 {
 			return
 		}

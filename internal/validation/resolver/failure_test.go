@@ -1,7 +1,9 @@
 package resolver
 
 import (
+	"context"
 	"errors"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,6 +55,26 @@ func TestErrorOfTheWorkingResolverPrevails(t *testing.T) {
 	for _, expected := range []error{ErrRefused, errServerFailure} {
 		if err := b.selectFailure(&Lookup{failures: map[string]error{"working:53": expected}}); !errors.Is(err, expected) {
 			t.Errorf("error %v, expected %v", err, expected)
+		}
+	}
+}
+
+func TestUnresponsiveResolverIsAskedLast(t *testing.T) {
+	unresponsive, working := startServer(t, func(dns.ResponseWriter, *dns.Msg) {}), startServer(t, respondToQuery)
+	var firstServer atomic.Pointer[string]
+	client, err := New([]string{unresponsive, working}, time.Minute, func(ctx context.Context, network, server string) (net.Conn, error) {
+		firstServer.CompareAndSwap(nil, &server)
+		return dialSocket(ctx, network, server)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	client.monitors[unresponsive].updateHealth()
+	for range 30 {
+		firstServer.Store(nil)
+		if checkLookup(t, client); *firstServer.Load() != working {
+			t.Fatalf("the first query went to %s, which has failed its probe, expected %s", unresponsive, working)
 		}
 	}
 }
