@@ -38,6 +38,9 @@ type Connection struct {
 	closed       chan struct{} // closed when tier becomes nil; nil if the listener has no controller
 	requestCount atomic.Int32
 	idleStart    atomic.Int64 // from readClock; see DeferEviction
+	// Only the reading goroutine uses these; see TLSConnection.
+	isReadingTLS bool
+	tlsInputSize int
 
 	mutex        sync.Mutex                      // acquired before that of a pool
 	tier         atomic.Pointer[tier]            // nil once the connection is closed; written with mutex

@@ -2,7 +2,6 @@ package httpsserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -10,13 +9,15 @@ import (
 	"os"
 	"strconv"
 	"time"
+
+	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 // http1Connection serves RFC 9112 on one goroutine. It keeps no buffer while it waits for a request or
 // for the handler, so all connections share the few buffers that are in the processor's cache.
 type http1Connection struct {
 	server  *Server
-	secured *tls.Conn
+	secured *connectionlimit.TLSConnection
 	source  *meter
 	address netip.Addr
 
@@ -34,7 +35,7 @@ type http1Connection struct {
 }
 
 // serveHTTP1 returns when the connection has ended. socketDeadline is the present read deadline of secured.
-func (s *Server) serveHTTP1(secured *tls.Conn, source *meter, socketDeadline time.Time) {
+func (s *Server) serveHTTP1(secured *connectionlimit.TLSConnection, source *meter, socketDeadline time.Time) {
 	defer secured.Close()
 	c := &http1Connection{
 		server: s, secured: secured, source: source, address: getAddress(secured),

@@ -75,8 +75,8 @@ func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 		sendWindow: initialWindow, streamWindow: initialWindow,
 	}
 	c.changed.L = &c.mutex
-	reader := bufio.NewReader(secured)
-	c.framer = http2.NewFramer(&c.unsent, reader)
+	input := &frameInput{connection: c, reader: bufio.NewReader(secured), hasDeadline: true}
+	c.framer = http2.NewFramer(&c.unsent, input)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	c.framer.MaxHeaderListSize = maxHeaderListSize
 	c.framer.SetMaxReadFrameSize(frameSize)
@@ -93,7 +93,7 @@ func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 
 	code := http2.ErrCodeNo
 	var err error
-	s.abortOnPanic(source.Connection, func() { err = c.readFrames(reader) })
+	s.abortOnPanic(source.Connection, func() { err = c.readFrames(input) })
 	if violation, ok := errors.AsType[http2.ConnectionError](err); ok {
 		code = http2.ErrCode(violation)
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
@@ -201,12 +201,12 @@ func (c *http2Connection) writeFrames() {
 	}
 }
 
-func (c *http2Connection) readFrames(reader *bufio.Reader) error {
+func (c *http2Connection) readFrames(input *frameInput) error {
 	if err := c.secured.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
 	preface := make([]byte, len(http2.ClientPreface))
-	if _, err := io.ReadFull(reader, preface); err != nil || string(preface) != http2.ClientPreface {
+	if _, err := io.ReadFull(input, preface); err != nil || string(preface) != http2.ClientPreface {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	for isFirst := true; ; isFirst = false {
@@ -221,12 +221,7 @@ func (c *http2Connection) readFrames(reader *bufio.Reader) error {
 		if err := c.source.payDebt(); err != nil {
 			return err
 		}
-		if reader.Buffered() == 0 {
-			c.source.waitTime = 0 // It has delayed no request that is still to come.
-			if err := c.secured.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-				return err
-			}
-		}
+		input.startFrame()
 	}
 }
 

@@ -2,6 +2,7 @@ package httpsserver
 
 import (
 	"errors"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +43,8 @@ type meter struct {
 	isEstablished bool          // the handshake is complete; set before a second goroutine starts
 	waitTime      time.Duration // for payments, since the last request; only the reading goroutine uses it
 
-	// The sizes of the buffers of TLS, which never shrink, and of HTTP, and what is charged for their sum.
-	tlsBytes, httpBytes, chargedBytes atomic.Int64
+	// The sizes of the buffers of TLS and of the HTTP/2 framer, which never shrink, and of HTTP, and what is charged for their sum.
+	tlsBytes, framerBytes, httpBytes, chargedBytes atomic.Int64
 }
 
 func (s *Server) newMeter(source *connectionlimit.Connection) *meter {
@@ -51,6 +52,9 @@ func (s *Server) newMeter(source *connectionlimit.Connection) *meter {
 	m.addCost(-prepaidCost)
 	return m
 }
+
+// NetConn returns the accepted connection, for connectionlimit.Unwrap.
+func (m *meter) NetConn() net.Conn { return m.Connection }
 
 // Read pauses after the input has arrived, so that waitTime is part of a request's duration.
 func (m *meter) Read(buffer []byte) (int, error) {
@@ -128,9 +132,16 @@ func (m *meter) setHTTPBytes(size int) {
 	m.chargeMemory()
 }
 
+func (m *meter) raiseFramerBytes(size int) {
+	if int64(size) > m.framerBytes.Load() {
+		m.framerBytes.Store(int64(size))
+		m.chargeMemory()
+	}
+}
+
 // chargeMemory may close this connection, which the next read or write reports.
 func (m *meter) chargeMemory() {
-	if size := (m.tlsBytes.Load() + m.httpBytes.Load()) / memoryUnit * memoryUnit; size != m.chargedBytes.Load() {
+	if size := (m.tlsBytes.Load() + m.framerBytes.Load() + m.httpBytes.Load()) / memoryUnit * memoryUnit; size != m.chargedBytes.Load() {
 		_ = m.AddMemory(int(size - m.chargedBytes.Swap(size)))
 	}
 }

@@ -139,7 +139,7 @@ func (s *Server) routeConnection(accepted *connectionlimit.Connection, admission
 		accepted.Close()
 		return
 	}
-	secured := tls.Server(source, s.config.TLS)
+	secured := connectionlimit.NewTLSConnection(source, s.config.TLS)
 	deadline := time.Now().Add(handshakeTimeout)
 	err := errors.Join(accepted.SetDeadline(deadline), secured.HandshakeContext(s.stopping))
 	switch source.isEstablished = true; {

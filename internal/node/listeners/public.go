@@ -30,6 +30,8 @@ func (s *Set) ServePublic(handler http.Handler, waitForCPU func()) {
 	server := s.NewHTTPServer(handler)
 	listener, stopAdmissionController := s.limitPublicListener(waitForCPU)
 	server.TLSConfig, server.ReadTimeout = s.NewPublicTLSConfig(), publicReadTimeout
+	server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
+	tlsConfig := server.TLSConfig.Clone()
 	connectionlimit.TrackRequests(server)
 	s.shutDownPublic = func(ctx context.Context) error {
 		stopAdmissionController()
@@ -40,7 +42,7 @@ func (s *Set) ServePublic(handler http.Handler, waitForCPU func()) {
 			if s.live.InitialKeys.PublicCertificate == nil {
 				return server.Serve(listener)
 			}
-			return server.ServeTLS(listener, "", "")
+			return server.Serve(connectionlimit.TLSListener{Listener: listener, Config: tlsConfig})
 		})
 	}
 	serve("public", listener)
