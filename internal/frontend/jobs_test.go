@@ -7,14 +7,17 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/rpc"
@@ -89,4 +92,45 @@ func TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheLongPoll(t *testin
 	if challenge.Status != acme.StatusProcessing {
 		t.Errorf("the challenge is %s, expected processing", challenge.Status)
 	}
+}
+
+// hangingCAAValidator blocks in CAA checks until release is closed.
+type hangingCAAValidator struct {
+	acceptingValidator
+	startedCount *atomic.Int64
+	release      chan struct{}
+}
+
+func (v hangingCAAValidator) CheckCAA(context.Context, string, []validation.CAAName) ([]byte, *acme.Problem) {
+	v.startedCount.Add(1)
+	<-v.release
+	return nil, nil
+}
+
+func TestCAAChecksTakeSlotsForTheirLookups(t *testing.T) {
+	const orderCount, slotCount = 20, 256
+	node, _ := startConfiguredNodes(t, 1, func(config *Config, _ []rpc.Caller) { config.MaxJobCount = slotCount })
+	owner, validator := node.registerAccount(generateKey()), hangingCAAValidator{startedCount: new(atomic.Int64), release: make(chan struct{})}
+	checkProblem(t, node.postOrder(owner, newOrderRequest(strings.Repeat("a.", 20)+"test")), acme.RejectedIdentifier)
+	var names []string
+	for index := range 12 {
+		names = append(names, fmt.Sprint(strings.Repeat("a.", 17), index, ".deep.test"))
+	}
+	var orders []*acmeclient.Order
+	for range orderCount {
+		orders = append(orders, node.prepareOrder(owner, names...))
+	}
+	node.setValidator(validator)
+	var requests sync.WaitGroup
+	for _, order := range orders {
+		csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: names}, generateKey()))
+		requests.Go(func() {
+			_ = node.post(owner, order.Finalize, acme.FinalizeRequest{CSR: base64.RawURLEncoding.EncodeToString(csr)}, nil)
+		})
+	}
+	requests.Wait()
+	if count := validator.startedCount.Load(); count == 0 || count > slotCount/16 {
+		t.Errorf("%d checks of 240 labels each run at once in %d slots, expected 1 to %d", count, slotCount, slotCount/16)
+	}
+	close(validator.release)
 }

@@ -20,6 +20,8 @@ import (
 const (
 	maxNameSize  = 253
 	maxLabelSize = 63
+	// maxLabelCount bounds the lookups of a CAA check, which has one for each label.
+	maxLabelCount = 20
 )
 
 // unsupportedDomains are in the public suffix list, but the Baseline Requirements forbid reverse
@@ -91,6 +93,9 @@ func (p *Policy) checkName(name string) error {
 	base, wildcard := strings.CutPrefix(name, "*.")
 	if err := checkNameSyntax(base); err != nil {
 		return err
+	}
+	if labelCount := strings.Count(name, ".") + 1; labelCount > maxLabelCount {
+		return fmt.Errorf("the name has %d labels, more than %d", labelCount, maxLabelCount)
 	}
 	if err := p.checkSuffix(base); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -152,8 +153,12 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	fail := func(problem *acme.Problem) (*reply, error) {
 		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, call.CommitTimeout)
 	}
+	labelCount := 0
+	for _, identifier := range state.Order.Identifiers {
+		labelCount += strings.Count(identifier.Value, ".") + 1
+	}
 	return job[reply]{
-		isResumed: requestTime.IsZero(), fail: fail,
+		isResumed: requestTime.IsZero(), fail: fail, lookupCount: labelCount,
 		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)

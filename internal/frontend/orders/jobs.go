@@ -30,6 +30,8 @@ const (
 	SlowCheckDelay = 500 * time.Millisecond
 	// resumedReadInterval is how often a long poll reads the stored state, because another frontend may finish the check first.
 	resumedReadInterval = 500 * time.Millisecond
+	// A job takes a further slot for each lookupsPerSlot of its lookups, up to 1/maxSlotShareDivisor of all slots.
+	lookupsPerSlot, maxSlotShareDivisor = 16, 16
 )
 
 // errJobRunning reports that a resumed job has no result after resumedReadInterval.
@@ -39,6 +41,8 @@ var errJobRunning = errors.New("the check is in progress")
 // request has ended, and concurrent requests share it. Reply is the shard's reply.
 type job[Reply any] struct {
 	key jobKey
+	// lookupCount is the number of DNS lookups that check may start at once, if that can be large.
+	lookupCount int
 	// reserve applies the rate limit of a validation. Its context has only a start time.
 	reserve func(*call.Context) (*quota.Event, error)
 	// check returns the function that stores its result, and reports that result to reservation.
@@ -83,6 +87,7 @@ type jobSet struct {
 	running map[jobKey]*runningJob
 	// Finalizations have their own slots, so that sites that hang delay no validated order.
 	validationSlots, finalizationSlots *admission.Slots
+	maxSlotsPerJob                     int
 	// A job also needs one of these slots once it is resumed or older than validation.SlowCheckAge, or else it ends and waits for
 	// a poll. They are fewer than the slots of all jobs, so sites that hang or are retried leave room for those that respond.
 	slowValidationSlots, slowFinalizationSlots *admission.Slots
@@ -96,6 +101,7 @@ func newJobSet(ctx context.Context, config *Config) *jobSet {
 	return &jobSet{
 		validationTimes: checkTimes.WithLabelValues("validation"), caaTimes: checkTimes.WithLabelValues("caa"),
 		ctx: ctx, logger: config.Logger, reportValidationTime: config.ReportValidationTime, running: make(map[jobKey]*runningJob),
+		maxSlotsPerJob:  max(config.MaxJobCount/maxSlotShareDivisor, 1),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
 		slowValidationSlots: admission.NewSlots(slowCount), slowFinalizationSlots: admission.NewSlots(slowCount),
 	}
@@ -135,16 +141,16 @@ func (s *jobSet) getLastFailure(key jobKey) *acme.Problem {
 	return nil
 }
 
-// join returns the job with key. Unless that is running, it starts it in one of the slots of client, or returns nil.
+// join returns the job with key. Unless that is running, it starts it in slotCount of the slots of client, or returns nil.
 func (s *jobSet) join(
-	key jobKey, lastFailure *atomic.Pointer[acme.Problem], slots *admission.Slots, client admission.Client, run func(admission.Slot) (any, error),
+	key jobKey, lastFailure *atomic.Pointer[acme.Problem], slots *admission.Slots, slotCount int, client admission.Client, run func(admission.Slot) (any, error),
 ) *runningJob {
 	s.mutex.Lock()
 	if running, found := s.running[key]; found {
 		s.mutex.Unlock()
 		return running
 	}
-	slot, ok := slots.Acquire(client, 1)
+	slot, ok := slots.Acquire(client, int64(slotCount))
 	if !ok {
 		s.mutex.Unlock()
 		return nil
@@ -175,7 +181,8 @@ func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply,
 	}
 	client := ctx.Work.Client
 	j.startedReply = new(atomic.Pointer[Reply]) // It stays nil if the job is that of an earlier request.
-	running := jobs.join(j.key, j.lastFailure, slots, client, func(slot admission.Slot) (any, error) { return j.run(jobs, slot, client) })
+	slotCount := min(1+j.lookupCount/lookupsPerSlot, jobs.maxSlotsPerJob)
+	running := jobs.join(j.key, j.lastFailure, slots, slotCount, client, func(slot admission.Slot) (any, error) { return j.run(jobs, slot, client) })
 	if running == nil {
 		return func() (*Reply, error) { return j.deferToPoll(ctx) }
 	}
