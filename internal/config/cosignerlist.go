@@ -49,6 +49,8 @@ const (
 type CosignerList struct {
 	Timestamp        time.Time
 	Issuers, Mirrors []ListedCosigner
+	// InactiveMirrorIDs are those of the frozen and the removed mirrors, also if their entries were skipped.
+	InactiveMirrorIDs []mtc.TrustAnchorID
 	// Warnings describes the entries that were skipped, so that one operator's mistake affects no other.
 	Warnings []string
 }
@@ -83,20 +85,33 @@ func findCosigner(cosigners []ListedCosigner, id mtc.TrustAnchorID) *ListedCosig
 	return nil
 }
 
-// cosignerEntry is an element of "issuers" or "mirrors", without the members that no node needs.
-type cosignerEntry struct {
-	BaseID           string `json:"base_id"`
-	BaseURL          string `json:"base_url"`
-	SubmissionPrefix string `json:"submission_prefix"`
-	Realm            string `json:"realm"`
-	KeyHash          string `json:"key_sha256"`
-	// Operators and States have the current one first.
-	Operators []struct {
-		Name string `json:"name"`
-	} `json:"operator_history"`
+// cosignerStatus is the part of a cosignerEntry that says whether the cosigner signs.
+type cosignerStatus struct {
+	BaseID string `json:"base_id"`
+	Realm  string `json:"realm"`
+	// States has the current one first.
 	States []struct {
 		State CosignerState `json:"state"`
 	} `json:"state_history"`
+}
+
+func (s *cosignerStatus) getState() CosignerState {
+	if len(s.States) == 0 {
+		return ""
+	}
+	return s.States[0].State
+}
+
+// cosignerEntry is an element of "issuers" or "mirrors", without the members that no node needs.
+type cosignerEntry struct {
+	cosignerStatus
+	BaseURL          string `json:"base_url"`
+	SubmissionPrefix string `json:"submission_prefix"`
+	KeyHash          string `json:"key_sha256"`
+	// Operators has the current one first.
+	Operators []struct {
+		Name string `json:"name"`
+	} `json:"operator_history"`
 	MinLogNumber uint16 `json:"min_log_number"`
 	// SafeToPruneBefore is a number, or a string as which Protocol Buffers write one of 64 bits.
 	SafeToPruneBefore jsontext.Value `json:"safe_to_prune_before"`
@@ -160,11 +175,24 @@ func parseCosignerList(data []byte, keys map[string]PublicKey, realm string) (*C
 		return cosigners
 	}
 	list.Issuers, list.Mirrors = parseEntries("issuers", document.Issuers), parseEntries("mirrors", document.Mirrors)
+	for _, encoded := range document.Mirrors {
+		if id, isInactive := parseInactiveID(encoded, realm); isInactive {
+			list.InactiveMirrorIDs = append(list.InactiveMirrorIDs, id)
+		}
+	}
 	if len(list.Issuers) == 0 || len(list.Issuers) > maxListLength || len(list.Mirrors) > maxListLength {
 		return nil, errors.New(strings.Join(slices.Insert(list.Warnings, 0,
 			fmt.Sprintf("realm %s has %d CAs and %d mirrors, expected a CA, and at most %d of each", realm, len(list.Issuers), len(list.Mirrors), maxListLength)), "; "))
 	}
 	return list, nil
+}
+
+// parseInactiveID returns the ID of an entry that is frozen or removed in realm, whatever its other members are.
+func parseInactiveID(encoded jsontext.Value, realm string) (_ mtc.TrustAnchorID, isInactive bool) {
+	var entry cosignerStatus
+	err := json.Unmarshal(encoded, &entry)
+	id, idErr := mtc.ParseTrustAnchorID(entry.BaseID)
+	return id, err == nil && idErr == nil && entry.Realm == realm && (entry.getState() == CosignerFrozen || entry.getState() == CosignerRemoved)
 }
 
 // parseCosignerEntry returns nil for an entry that is removed, or in another realm.
@@ -173,13 +201,10 @@ func parseCosignerEntry(encoded jsontext.Value, keys map[string]PublicKey, realm
 	if err := json.Unmarshal(encoded, &entry); err != nil {
 		return nil, err
 	}
-	cosigner := &ListedCosigner{URL: strings.TrimRight(entry.BaseURL, "/"), MinLogNumber: entry.MinLogNumber}
+	cosigner := &ListedCosigner{URL: strings.TrimRight(entry.BaseURL, "/"), State: entry.getState(), MinLogNumber: entry.MinLogNumber}
 	cosigner.SubmissionURL = cmp.Or(strings.TrimRight(entry.SubmissionPrefix, "/"), cosigner.URL)
 	if len(entry.Operators) > 0 {
 		cosigner.Operator = entry.Operators[0].Name
-	}
-	if len(entry.States) > 0 {
-		cosigner.State = entry.States[0].State
 	}
 	if entry.Realm != realm || cosigner.State == CosignerRemoved {
 		return nil, nil

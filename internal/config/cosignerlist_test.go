@@ -60,6 +60,23 @@ func TestPruningLimitFollowsTheCosignerList(t *testing.T) {
 	checkLimits(500, 499, 500, 0, math.MaxUint64, 0)
 }
 
+func TestFrozenOrRemovedMirrorStaysFrozen(t *testing.T) {
+	for members, expected := range map[string]bool{
+		`, "state_history": [{"state": "USABLE"}, {"state": "FROZEN"}]`:   false,
+		`, "state_history": [{"state": "REMOVED"}, {"state": "FROZEN"}]`:  true,
+		`, "state_history": [{"state": "FROZEN"}], "operator_history": 1`: true,
+	} {
+		document := fmt.Appendf(nil, `{"issuers": [%s], "mirrors": [%s]}`, formatIssuer(1, ""), formatIssuer(2, members))
+		node := &Node{
+			Mirror:       &MirrorSettings{ID: ID{testutil.Must(mtc.ParseTrustAnchorID("32473.2"))}},
+			CosignerList: testutil.Must(parseCosignerList(document, newListKeys(), realmPublic)),
+		}
+		if isFrozen := testutil.Must(node.LoadAcceptedCAs())[0].Frozen; isFrozen != expected {
+			t.Errorf("with the members %s, frozen is %v", members, isFrozen)
+		}
+	}
+}
+
 func FuzzParseCosignerList(f *testing.F) {
 	keys := newListKeys()
 	f.Add(formatList(formatIssuer(1, `, "safe_to_prune_before": "5", "min_log_number": 9, "state_history": [{"state": "FROZEN"}]`)))

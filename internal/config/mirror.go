@@ -56,12 +56,11 @@ type AcceptedCA struct {
 
 // LoadAcceptedCAs returns the CAs of a mirror: those of mirror.cas, and then the others of the list of cosigners.
 func (n *Node) LoadAcceptedCAs() (cas []AcceptedCA, _ error) {
-	isFrozen, listed := n.Mirror.Frozen, cmp.Or(n.CosignerList, new(CosignerList))
+	listed := cmp.Or(n.CosignerList, new(CosignerList))
+	isFrozen := n.Mirror.Frozen || slices.Contains(listed.InactiveMirrorIDs, n.Mirror.ID.TrustAnchorID)
 	var peerURLs []string
 	for _, mirror := range listed.Mirrors {
-		if mirror.Verifier.ID() == n.Mirror.ID.TrustAnchorID {
-			isFrozen = isFrozen || mirror.State == CosignerFrozen
-		} else if mirror.State != CosignerFrozen {
+		if mirror.Verifier.ID() != n.Mirror.ID.TrustAnchorID && mirror.State != CosignerFrozen {
 			peerURLs = append(peerURLs, mirror.URL)
 		}
 	}

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +34,25 @@ func TestRepeatedCorruptionKeepsOneCopyOfEachSegment(t *testing.T) {
 	for suffix, expectedCount := range map[string]int{"": 2, ".damaged": 0, ".damaged.1": 1} {
 		if names, err := fs.List(directory + suffix + "/segments"); err != nil || len(names) != expectedCount {
 			t.Errorf("tiles%s has the segments %q (error %v), expected %d", suffix, names, err, expectedCount)
+		}
+	}
+}
+
+func TestDiscardKeepsWhatOnlyTheOperatorDeletes(t *testing.T) {
+	for retainsLonger, expectedNames := range map[bool][]string{false: {"tiles.superseded-1"}, true: {"tiles.damaged", "tiles.superseded-1"}} {
+		fs := vfs.NewMem()
+		directory := GetTileDirectory(fs, "/logs", 1)
+		store, log := openStore(t, fs)
+		extendLog(t, log, "entry", 256)
+		testutil.RequireNoError(t, errors.Join(store.Sync(), fs.MkdirAll(directory+".superseded-1", 0o700)))
+		options := store.options
+		options.Tiles.PreservesSkipped = func() bool { return retainsLonger }
+		testutil.RequireNoError(t, errors.Join(Discard(options), Discard(options)))
+		if names := slices.Sorted(slices.Values(testutil.Must(fs.List("/logs/log-1")))); !slices.Equal(names, expectedNames) {
+			t.Errorf("the log's directory has %q, expected %q", names, expectedNames)
+		}
+		if _, err := fs.Stat(directory + ".damaged/segments/0000000000000.seg"); retainsLonger && err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -28,11 +28,11 @@ func (m *Mirror) handleAddCheckpoint(writer http.ResponseWriter, httpRequest *ht
 	}
 	checkpoint.Signatures = []mtc.NoteSignature{logSignature} // the others are unverified
 	log.announceSize(checkpoint.Size)
-	return log.advancePending(request, getShare(httpRequest))
+	return log.advancePending(request, getShare(httpRequest).protect)
 }
 
-// advancePending compares the old size, checks the proof and stores the checkpoint, atomically.
-func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest, share *requestShare) (response, error) {
+// advancePending compares the old size, checks the proof and stores the checkpoint, atomically. It calls onAccepted for a new one.
+func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest, onAccepted func()) (response, error) {
 	view, err := l.beginWrite()
 	if err != nil {
 		return response{}, err
@@ -49,7 +49,7 @@ func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest, sh
 		return response{}, err
 	}
 	if view.pending == nil || request.Checkpoint.Size > request.OldSize {
-		share.protect()
+		onAccepted()
 		// Recovery: a crash leaves the old pending checkpoint or the new one, which extends it.
 		// The client learns which from a 409.
 		view.setPending(request.Checkpoint)

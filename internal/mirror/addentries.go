@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -46,11 +47,8 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	if err := view.checkLoaded(); err != nil {
 		return response{}, err
 	}
-	if view.isFrozen {
-		return response{}, errFrozen
-	}
-	if u.log.isOverDiskShare.Load() {
-		return response{}, errOverDiskShare
+	if _, err := u.log.getSizeLimit(view); err != nil {
+		return response{}, err
 	}
 	if view.pending == nil {
 		return response{}, newStatusError(http.StatusUnprocessableEntity, "log %q has no pending checkpoint; call add-checkpoint first", u.log.Origin)
@@ -140,7 +138,7 @@ func (u *upload) savePackage(received *entryPackage) error {
 	if received.Subtree.End > u.storage.store.Size() {
 		u.body.share.protect()
 	}
-	if err := u.log.appendEntries(u.storage, received); err != nil {
+	if err := u.log.appendEntries(u.storage.store, received); err != nil {
 		return err
 	}
 	if received.Subtree.End%earlySyncInterval == 0 && received.Subtree.End-u.header.Start >= earlySyncInterval {
@@ -175,24 +173,45 @@ func (u *upload) describeError(err error) (response, error) {
 }
 
 // appendEntries stores authenticated entries. They are durable after commit.
-func (l *mirroredLog) appendEntries(storage *storage, received *entryPackage) error {
-	view, err := l.beginWrite()
-	if err != nil {
+func (l *mirroredLog) appendEntries(store *tilestore.Store, received *entryPackage) error {
+	return l.extendStore(store, received.Subtree.End, func(*logView) error {
+		if received.compressedBundle != nil {
+			return store.AppendBundle(received.FirstIndex, received.compressedBundle, received.leafHashes)
+		}
+		return store.Append(received.FirstIndex, received.entries, received.leafHashes)
+	})
+}
+
+// extendStore calls write, which extends store to end. Uploads and copies from other sources both pass through it.
+func (l *mirroredLog) extendStore(store *tilestore.Store, end uint64, write func(*logView) error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	view := l.view.Load()
+	if limit, err := l.getSizeLimit(view); end > limit {
 		return err
 	}
-	defer l.endWrite()
-	if view.storage != storage {
+	if view.failure != nil {
+		return view.failure
+	}
+	if view.storage == nil || view.storage.store != store {
 		return errSuperseded
 	}
-	if received.compressedBundle != nil {
-		err = storage.store.AppendBundle(received.FirstIndex, received.compressedBundle, received.leafHashes)
-	} else {
-		err = storage.store.Append(received.FirstIndex, received.entries, received.leafHashes)
-	}
+	err := write(view)
 	if errors.Is(err, tilestore.ErrConflict) {
-		return l.replaceStore(view, err) // the new entries are proven, so the stored ones are wrong
-	} else if storage.store.Err() != nil {
-		return l.recordFailure(err)
+		return l.resolveConflict(*view, err) // the new entries are proven, so the stored ones are wrong
+	} else if store.Err() != nil {
+		return l.recordFailure(store.Err())
 	}
 	return err
+}
+
+// getSizeLimit returns the size to which the store may grow now, and the reason if there is a limit.
+func (l *mirroredLog) getSizeLimit(view *logView) (uint64, error) {
+	switch {
+	case l.isOverDiskShare.Load():
+		return 0, errOverDiskShare
+	case view.isFrozen:
+		return view.getCosignedSize(), errFrozen
+	}
+	return math.MaxUint64, nil
 }

@@ -93,6 +93,19 @@ func (l *mirroredLog) commit(storage *storage, checkpoint *mtc.SignedCheckpoint)
 // prepareCosigning establishes in view all that a cosignature on checkpoint states: the entries
 // are durable, they hash to its root, and the mirror has signed nothing larger or different.
 func (l *mirroredLog) prepareCosigning(view *logView, checkpoint mtc.Checkpoint) error {
+	if err := l.verifyStored(view, checkpoint); err != nil {
+		return err
+	}
+	if view.minimumSizeError != nil {
+		unchanged := *l.view.Load()
+		unchanged.minimumSizeError = view.minimumSizeError
+		l.view.Store(&unchanged)
+	}
+	return view.checkCosigning()
+}
+
+// verifyStored makes the entries of checkpoint durable, checks their root, and updates view. The caller holds mutex.
+func (l *mirroredLog) verifyStored(view *logView, checkpoint mtc.Checkpoint) error {
 	store := view.storage.store
 	// Recovery: entries beyond the mirror checkpoint survive a crash as pending entries, or are
 	// lost and uploaded again.
@@ -100,18 +113,13 @@ func (l *mirroredLog) prepareCosigning(view *logView, checkpoint mtc.Checkpoint)
 		return l.recordFailure(err)
 	}
 	if err := checkRoot(store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
-		return l.replaceStore(*view, err)
+		return l.resolveConflict(*view, err)
 	} else if err != nil {
 		return err
 	}
 	view.isIncomplete = false
 	l.updateMinimumSizeStatus(view, checkpoint.Size)
-	if view.minimumSizeError != nil {
-		unchanged := *l.view.Load()
-		unchanged.minimumSizeError = view.minimumSizeError
-		l.view.Store(&unchanged)
-	}
-	return view.checkCosigning()
+	return nil
 }
 
 // cosign signs checkpoint with a timestamp that is not zero and never precedes that of previous.

@@ -1,12 +1,14 @@
 package mirror_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
 )
 
 // lockOntoAbandonedBranch returns a mirror that has cosigned 300 entries, and stores 768.
@@ -43,5 +45,18 @@ func TestDiscardPendingDeletesACorruptSegmentOfBothBranches(t *testing.T) {
 	testutil.Must(c.mirror.Server.DiscardPending(c.log.Origin))
 	c.cluster.Seal(900)
 	c.mirror.WaitForResult(900)
+	c.mirror.Audit(900)
+}
+
+// Only the store of an earlier release, or one beside an old state file, can have such entries.
+func TestConflictBeyondTheCosignedSizeKeepsTheCosignedEntries(t *testing.T) {
+	c := newClient(t, 900)
+	c.cosign(0, 600)
+	forked := c.log.Fork(600).Entries[600:800]
+	testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Append(600, forked, tilestore.HashEntries(forked)))
+	c.addCheckpoint(600, 900)
+	requireMirrorInfo(t, c.addEntries(512, 900), http.StatusConflict, 900, 600)
+	c.mirror.Audit(600)
+	c.requireCosignature(c.addEntries(600, 900), 900)
 	c.mirror.Audit(900)
 }

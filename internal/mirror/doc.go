@@ -14,7 +14,7 @@
 //
 //   - The cosigned checkpoint is a prefix of the pending one, and never shrinks. The pending one shrinks only by the
 //     operator's [Mirror.DiscardPending].
-//   - An uploaded entry is stored only after a proof has linked it to a checkpoint that was pending.
+//   - An entry is stored only after a proof has linked it to a checkpoint that was pending, whether it was uploaded or copied (extendStore).
 //   - A checkpoint is signed only after its entries are synchronized and hash to its root, and the signature leaves the
 //     process only once the state file has it (commit; I3 in docs/concepts/architecture.md).
 //   - A restarted mirror cannot tell whether its disk is old. It signs nothing until it has reached its minimumSize, which

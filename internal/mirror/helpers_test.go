@@ -11,7 +11,6 @@ import (
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
-	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -52,18 +51,8 @@ func (c *client) post(path string, body []byte) *httptest.ResponseRecorder {
 	return c.postStream(path, bytes.NewReader(body), "")
 }
 
-func (c *client) prove(subtree mtc.Subtree, size uint64) []mtc.Hash {
-	proof, err := c.log.Store.ProveConsistency(subtree, size)
-	testutil.RequireNoError(c.t, err)
-	return proof
-}
-
 func (c *client) buildAddCheckpoint(oldSize, size uint64) *mirrorapi.AddCheckpointRequest {
-	request := &mirrorapi.AddCheckpointRequest{OldSize: oldSize, Checkpoint: c.log.SignCheckpoint(size)}
-	if oldSize > 0 {
-		request.Proof = c.prove(mtc.Subtree{End: oldSize}, size)
-	}
-	return request
+	return c.log.BuildAddCheckpoint(oldSize, size)
 }
 
 func (c *client) addCheckpoint(oldSize, size uint64) {
@@ -71,15 +60,8 @@ func (c *client) addCheckpoint(oldSize, size uint64) {
 	requireStatus(c.t, c.post(mirrorapi.PathAddCheckpoint, c.buildAddCheckpoint(oldSize, size).Marshal()), http.StatusOK, "")
 }
 
-// buildUpload returns the header, and then the bundle and the proof of each package.
 func (c *client) buildUpload(start, end uint64, ticket []byte) [][]byte {
-	header := mirrorapi.UploadHeader{Origin: c.log.Origin, Start: start, End: end, Ticket: ticket}
-	parts := [][]byte{header.Marshal()}
-	for position := range header.Packages() {
-		parts = append(parts, tilestore.EncodeBundle(nil, c.log.Entries[position.FirstIndex:position.Subtree.End]),
-			mirrorapi.AppendProof(nil, c.prove(position.Subtree, end)))
-	}
-	return parts
+	return c.log.BuildUpload(start, end, ticket)
 }
 
 func (c *client) postUpload(parts [][]byte) *httptest.ResponseRecorder {
@@ -110,10 +92,7 @@ func (c *client) requireCosignature(response *httptest.ResponseRecorder, size ui
 }
 
 func (c *client) buildSignSubtree(start, end uint64, reference *mtc.SignedCheckpoint) *mirrorapi.SignSubtreeRequest {
-	subtree := mtc.Subtree{Start: start, End: end}
-	hash, err := c.log.Store.HashSubtree(subtree)
-	testutil.RequireNoError(c.t, err)
-	return &mirrorapi.SignSubtreeRequest{Subtree: subtree, Hash: hash, Proof: c.prove(subtree, reference.Size), Checkpoint: reference}
+	return c.log.BuildSignSubtree(mtc.Subtree{Start: start, End: end}, reference)
 }
 
 func (c *client) signSubtree(start, end uint64, reference *mtc.SignedCheckpoint) *httptest.ResponseRecorder {

@@ -63,7 +63,7 @@ type logView struct {
 	discarded *mtc.SignedCheckpoint
 
 	isFrozen             bool   // the current value of LogConfig.IsFrozen
-	isIncomplete         bool   // the store has lost entries of cosigned, and awaits their upload
+	isIncomplete         bool   // the store has lost entries of cosigned, and awaits their upload or copy
 	minimumSizeError     error  // why the mirror is below its minimum size; once nil it stays nil
 	abandonedMinimumSize uint64 // minimumSize.size if it isAbandoned, or 0
 	failure              error  // a storage error that recoverStorage has not yet overcome
@@ -166,15 +166,14 @@ func (l *mirroredLog) discardPending() error {
 		return nil
 	}
 	// Recovery: after a crash the operator repeats the operation. The entries go first, since the next upload could conflict with them.
-	if view.storage.store.Size() > view.getCosignedSize() {
-		if err := l.truncateStore(&view); err != nil {
-			return err
-		}
+	// The store is opened again in any case, which rejects the entries that were proven against the abandoned branch.
+	if err := l.truncateStore(&view); err != nil {
+		return err
 	}
 	if view.getPendingSize() > view.getCosignedSize() && view.discarded == nil {
 		view.discarded = view.pending
 	}
-	view.pending, view.storage = nil, l.newStorage(view.storage.store)
+	view.pending = nil
 	if view.cosigned != nil {
 		view.pending = view.cosigned.withoutCosignature()
 	}
@@ -271,7 +270,7 @@ func (v *logView) checkCurrent() error {
 	switch {
 	case !v.isLoaded:
 		return v.failure
-	case v.minimumSizeError != nil:
+	case v.minimumSizeError != nil && !v.isFrozen:
 		return newStatusError(http.StatusServiceUnavailable, "catching up after a restart: %v", v.minimumSizeError)
 	case v.isIncomplete:
 		return newStatusError(http.StatusServiceUnavailable, "catching up after corruption of storage: %d of %d entries are present",

@@ -1,9 +1,12 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
+	"net/http"
 	"slices"
 
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -39,7 +42,63 @@ func (s MaintainedStore) GetCheckpoints() (announcedSize uint64, pending, cosign
 // HasCosigned implements maintenance.Mirror.
 func (s MaintainedStore) HasCosigned(checkpoint *mtc.SignedCheckpoint) bool {
 	_, err := s.mirror.config.Signer.Verifier().VerifyCheckpoint(checkpoint)
-	return err == nil
+	return err == nil && !tilestore.HasReplacedStore(s.log.storeDirectory.options)
+}
+
+// GetCopyLimit implements maintenance.Mirror.
+func (s MaintainedStore) GetCopyLimit() uint64 {
+	limit, _ := s.log.getSizeLimit(s.log.view.Load())
+	return limit
+}
+
+// AddCheckpoint implements maintenance.Mirror.
+func (s MaintainedStore) AddCheckpoint(oldSize uint64, proof []mtc.Hash, checkpoint *mtc.SignedCheckpoint) error {
+	result, err := s.log.advancePending(&mirrorapi.AddCheckpointRequest{OldSize: oldSize, Proof: proof, Checkpoint: checkpoint}, func() {})
+	if err == nil && result.statusCode != http.StatusOK {
+		return errSuperseded
+	}
+	return err
+}
+
+// AppendEntries implements maintenance.Mirror.
+func (s MaintainedStore) AppendEntries(start uint64, entries [][]byte) error {
+	leafHashes := tilestore.HashEntries(entries)
+	return s.log.extendStore(s.Store, start+uint64(len(entries)), func(*logView) error { return s.Store.Append(start, entries, leafHashes) })
+}
+
+// SkipTo implements maintenance.Mirror.
+func (s MaintainedStore) SkipTo(segmentRoots []mtc.Hash, cosignedSize uint64) (err error) {
+	// The roots are not proven against the pending checkpoint, so a conflict says nothing about the stored entries.
+	extendErr := s.log.extendStore(s.Store, uint64(len(segmentRoots))*s.Store.SegmentSize(), func(view *logView) error {
+		if view.getCosignedSize() != cosignedSize {
+			return errSuperseded
+		}
+		err = s.Store.SkipTo(segmentRoots)
+		return nil
+	})
+	return cmp.Or(err, extendErr)
+}
+
+// CompleteRepair implements maintenance.Mirror.
+func (s MaintainedStore) CompleteRepair() error {
+	isDue := func(view *logView) bool {
+		return view.isIncomplete && view.failure == nil && view.storage != nil && view.storage.store == s.Store &&
+			s.Store.MinimumIndex() <= view.cosigned.Size && view.cosigned.Size <= s.Store.Size()
+	}
+	if !isDue(s.log.view.Load()) {
+		return nil
+	}
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	view := *s.log.view.Load()
+	if !isDue(&view) {
+		return nil
+	}
+	if err := s.log.verifyStored(&view, view.cosigned.Checkpoint); err != nil {
+		return err
+	}
+	s.log.view.Store(&view)
+	return nil
 }
 
 // announceSize never lowers announcedSize, because anyone can send an old checkpoint.

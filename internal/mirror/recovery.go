@@ -107,10 +107,16 @@ func (l *mirroredLog) newStorage(store *tilestore.Store) *storage {
 	return &storage{store: store, tiles: tilehttp.NewHandler(store, publishedSize), ticketKey: newTicketKey()}
 }
 
-// replaceStore discards the store of view and loads an empty one. It returns the error for the
-// upload in progress. The caller holds mutex.
-func (l *mirroredLog) replaceStore(view logView, cause error) error {
-	return cmp.Or(l.reloadStore(&view, func() error { return l.storeDirectory.discard(cause) }), errSuperseded)
+// resolveConflict sets aside stored entries that contradict proven ones. It keeps the cosigned entries, unless load finds that
+// the conflict is among them. It returns the error for the upload in progress. The caller holds mutex.
+func (l *mirroredLog) resolveConflict(view logView, cause error) error {
+	store, size := view.storage.store, view.getCosignedSize()
+	return cmp.Or(l.reloadStore(&view, func() error {
+		if size <= store.MinimumIndex() || size >= store.Size() {
+			return l.storeDirectory.discard(cause)
+		}
+		return l.storeDirectory.discardFrom(size, store.SegmentSize(), cause)
+	}), errSuperseded)
 }
 
 // reloadStore closes the store of view, calls changeFiles, and loads the result into view. The caller holds mutex.

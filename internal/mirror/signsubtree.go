@@ -3,6 +3,7 @@ package mirror
 import (
 	"math/bits"
 	"net/http"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
@@ -59,7 +60,7 @@ func canCoverBatch(subtree mtc.Subtree, size uint64) bool {
 
 // checkSubtreeStored checks that the subtree is on disk now. The request's checkpoint only shows
 // that it once was. A batch's subtree can start before the batch, so it may include entries that the
-// mirror has pruned, but none below joinIndex, which may be unexpired.
+// mirror has pruned, but none that it has skipped or that are below joinIndex, which may be unexpired.
 func (v *logView) checkSubtreeStored(subtree mtc.Subtree, hash mtc.Hash, joinIndex uint64) error {
 	if err := v.checkCosigning(); err != nil {
 		return err
@@ -67,10 +68,16 @@ func (v *logView) checkSubtreeStored(subtree mtc.Subtree, hash mtc.Hash, joinInd
 	if v.cosigned == nil || subtree.End > v.cosigned.Size {
 		return newStatusError(http.StatusServiceUnavailable, "subtree %v is beyond the mirror checkpoint of size %d", subtree, v.getCosignedSize())
 	}
-	if minimum := v.storage.store.MinimumIndex(); subtree.Start < minimum && (subtree.End <= minimum || subtree.Start < joinIndex) {
+	store := v.storage.store
+	if minimum := store.MinimumIndex(); subtree.Start < minimum && (subtree.End <= minimum || subtree.Start < max(joinIndex, store.SkippedIndex())) {
 		return newStatusError(http.StatusGone, "subtree %v starts below the mirror's minimum index %d", subtree, minimum)
 	}
-	stored, err := v.storage.store.HashSubtree(subtree)
+	if subtree.End <= v.storage.toleratedCount.Load()*store.SegmentSize() && slices.ContainsFunc(store.Repairer.CorruptSegments(), func(number uint64) bool {
+		return subtree.Start/store.SegmentSize() <= number && number*store.SegmentSize() < subtree.End
+	}) {
+		return newStatusError(http.StatusGone, "subtree %v includes a segment that the mirror has lost and the CA has pruned", subtree)
+	}
+	stored, err := store.HashSubtree(subtree)
 	if err == nil && stored != hash {
 		return newStatusError(http.StatusUnprocessableEntity, "subtree %v has hash %v in the mirror's copy, not %v", subtree, stored, hash)
 	}

@@ -94,3 +94,16 @@ func TestSubtreeBelowTheMinimumIndexIsNotCosigned(t *testing.T) {
 		requireStatus(t, c.signSubtree(512, 1024, reference), 200, "")
 	}
 }
+
+func TestSubtreeWithSkippedEntriesIsNotCosigned(t *testing.T) {
+	c := newClient(t, 1100)
+	c.addCheckpoint(0, 1100)
+	testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).SkipTo([]mtc.Hash{testutil.Must(c.log.Store.Root(512))}))
+	reference := c.requireCosignature(c.addEntries(512, 1100), 1100)
+	for range 2 {
+		requireStatus(t, c.signSubtree(0, 1024, reference), 410, "minimum index 512")
+		requireStatus(t, c.signSubtree(512, 1024, reference), 200, "")
+		c.mirror.Restart(c.mirror.Disk)
+		c.mirror.WaitUntilReady()
+	}
+}

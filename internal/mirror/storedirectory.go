@@ -55,6 +55,15 @@ func (d *storeDirectory) discard(cause error) error {
 	return tilestore.Discard(d.options)
 }
 
+// discardFrom is truncate after a clone: with an old state file, the mirror may have cosigned the later entries too.
+func (d *storeDirectory) discardFrom(size, segmentSize uint64, cause error) error {
+	d.options.Logger.Error("truncating the tile store to the cosigned size", "size", size, "error", cause, "cloned_to", d.options.ReplacedDirectory)
+	if err := tilestore.CloneAside(d.options); err != nil {
+		return err
+	}
+	return d.truncate(size, segmentSize)
+}
+
 // truncate shortens the store, whose segments have segmentSize entries, to at most size entries.
 func (d *storeDirectory) truncate(size, segmentSize uint64) error {
 	err := tilestore.Truncate(d.options, size)

@@ -85,7 +85,7 @@ func (a raftAdapter) DiscardExternal() error {
 	if err := a.closeStore(); err != nil {
 		a.logger.Warn("closing the corrupt log store failed", "error", err)
 	}
-	return a.config.Tiles.FS.RemoveAll(a.config.Tiles.Directory)
+	return logstore.Discard(logstore.Options{Tiles: a.config.Tiles, Logger: a.logger})
 }
 
 func (a raftAdapter) RenameExternal(suffix string) error {

@@ -76,14 +76,16 @@ func (a *archiver) loadRetention() error {
 		return err
 	}
 	record := a.segments.retention.get()
+	prunedCount, _ := a.segments.getSealedRange()
 	if record.sequence > 0 {
+		record.firstStoredSegment = min(record.firstStoredSegment, prunedCount)
 		record.archivedEnd = min(record.archivedEnd, a.segments.sealedCount)
 		record.pruning.Ages.Rewind(a.segments.getSize()) // After Truncate, other entries can get the later indexes.
 		a.segments.retention.set(record)
 		return a.findFirstLocal(record.archivedEnd)
 	}
 	err := a.findFirstLocal(a.segments.sealedCount)
-	a.segments.retention.set(retentionRecord{archivedEnd: a.segments.files.firstLocal.Load()})
+	a.segments.retention.set(retentionRecord{archivedEnd: a.segments.files.firstLocal.Load(), firstStoredSegment: prunedCount})
 	return err
 }
 

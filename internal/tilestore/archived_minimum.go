@@ -18,18 +18,24 @@ const (
 )
 
 // FindArchivedMinimum returns the minimum index, or a higher one if the disk is older than the archive: the
-// first segment is then missing because the store itself has pruned it since.
+// first segments are then missing because the store itself has pruned them since.
 func (s *Store) FindArchivedMinimum() (uint64, error) {
 	return s.archiver.findMinimum()
 }
 
 func (a *archiver) findMinimum() (uint64, error) {
 	start, end := a.segments.getSealedRange()
-	if a.segments.files.archive == nil || start == end || !errors.Is(a.segments.files.readAt(start, make([]byte, 1), 0), fs.ErrNotExist) {
+	isMissing := func(number uint64) bool {
+		return errors.Is(a.segments.files.readAt(number, make([]byte, 1), 0), fs.ErrNotExist)
+	}
+	if a.segments.files.archive == nil || start == end || !isMissing(start) {
 		return start << a.segments.height, nil
 	}
 	count, err := a.readArchivedCount()
-	return max(start, min(count, end)) << a.segments.height, err
+	for start < min(count, end) && isMissing(start) { // The node may have copied the others again, under a longer policy.
+		start++
+	}
+	return start << a.segments.height, err
 }
 
 // readArchivedCount returns 0 if the record is missing, corrupt or of another log.
@@ -48,12 +54,13 @@ func (a *archiver) readArchivedCount() (uint64, error) {
 	return count, nil
 }
 
-// prune deletes the objects below the minimum index.
+// prune deletes the objects below the minimum index, unless a skip has set that. An earlier store of the node may then have
+// left the last copy there, which the owner's policy retains for as long as it does the later segments.
 //
 // Recovery: the record comes first and never decreases, so it covers every object that is gone.
 func (a *archiver) prune(ctx context.Context) error {
 	count, _ := a.segments.getSealedRange()
-	if a.segments.files.archive == nil || count == 0 {
+	if a.segments.files.archive == nil || count <= a.segments.retention.get().firstStoredSegment {
 		return nil
 	}
 	if err := a.checkNoClone(); err != nil {

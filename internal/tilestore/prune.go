@@ -13,7 +13,7 @@ import (
 
 // Prune raises the minimum index (tlog-tiles, "Pruning") to index, rounded down to the end of a
 // sealed segment, and deletes the segments below the minimum index, archived ones included. Their
-// roots remain, and so does every tile of the levels above them.
+// roots remain, and so does every tile of the levels above them. The objects below a skip stay until a later segment is pruned.
 func (s *Store) Prune(ctx context.Context, index uint64) error {
 	if err := s.writer.runReclaim(func() error { return s.writer.raiseMinimumIndex(index) }); err != nil {
 		return err
@@ -71,6 +71,12 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 		if err := s.preserveEntries(); err != nil {
 			return err
 		}
+		// Recovery: the record comes first, so that a skip never passes for pruning. Open limits it to the minimum index.
+		record := s.segments.retention.get()
+		record.firstStoredSegment = count
+		if err := s.segments.retention.write(record); err != nil {
+			return err
+		}
 		// Recovery: the manifest alone defines the new state. replayTail ignores the old tail file.
 		if err := (manifest{s.segments.height, segmentRoots}).write(s.writer.directory); err != nil {
 			return err
@@ -82,6 +88,11 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 		}
 		return s.segments.files.removeLocalBefore(count)
 	})
+}
+
+// SkippedIndex returns the index below which the store may never have had the entries, because of SkipTo.
+func (s *Store) SkippedIndex() uint64 {
+	return s.segments.retention.get().firstStoredSegment << s.segments.height
 }
 
 // preserveEntries clones the store before a skip, because it may be the last copy of its entries. The

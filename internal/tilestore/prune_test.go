@@ -132,12 +132,44 @@ func TestArchivedSegmentsOfAPreservedStoreAreKept(t *testing.T) {
 	store := openStore(t, options)
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync(), store.Offload(t.Context(), 0, size), store.SkipTo(log.levels[testSegmentHeight][:3])))
 	options.Directory += fmt.Sprint(".superseded-", size)
-	if err, cloneErr := store.Prune(t.Context(), 0), log.compare(openStore(t, options)); err == nil || cloneErr != nil {
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 4*testSegmentSize), store.Sync()))
+	if err, cloneErr := store.Prune(t.Context(), 4*testSegmentSize), log.compare(openStore(t, options)); err == nil || cloneErr != nil {
 		t.Errorf("Prune has the error %v, and the clone %v", err, cloneErr)
 	}
 	testutil.RequireNoError(t, errors.Join(options.FS.RemoveAll(options.Directory), store.Prune(t.Context(), 0)))
 	if archive.objects[formatSegmentName(0)] != nil {
 		t.Error("the archive keeps a segment after the clone was deleted")
+	}
+}
+
+func TestSkipOfAnEmptiedStoreDeletesNoObject(t *testing.T) {
+	log := newReferenceLog(4 * testSegmentSize)
+	options, archive := getArchiveOptions(vfs.NewMem())
+	testutil.RequireNoError(t, createStore(t, options, log).Offload(t.Context(), 0))
+	options.FS = vfs.NewMem()
+	store := openStore(t, options)
+	testutil.RequireNoError(t, errors.Join(store.SkipTo(log.levels[testSegmentHeight][:3]), store.Prune(t.Context(), 3*testSegmentSize), store.Close()))
+	store = openStore(t, options)
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 4*testSegmentSize), store.Sync(), store.Prune(t.Context(), 3*testSegmentSize)))
+	if len(archive.objects) != 4 || store.SkippedIndex() != 3*testSegmentSize {
+		t.Errorf("the archive has %d objects, expected 4; the skipped index is %d", len(archive.objects), store.SkippedIndex())
+	}
+	testutil.RequireNoError(t, store.Prune(t.Context(), 4*testSegmentSize))
+	if len(archive.objects) != 1 || archive.objects[minimumObjectName] == nil {
+		t.Errorf("the archive has %d objects after a later segment was pruned, expected only the record", len(archive.objects))
+	}
+}
+
+func TestOutdatedArchivedMinimumPrunesNoStoredSegment(t *testing.T) {
+	log := newReferenceLog(4 * testSegmentSize)
+	options, archive := getArchiveOptions(vfs.NewMem())
+	testutil.RequireNoError(t, createStore(t, options, log).Prune(t.Context(), 3*testSegmentSize))
+	options.FS = vfs.NewMem()
+	store := createStore(t, options, log)
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
+	delete(archive.objects, formatSegmentName(0))
+	if index, err := store.FindArchivedMinimum(); err != nil || index > testSegmentSize {
+		t.Errorf("the index is %d, expected at most the end of the missing segment; error %v", index, err)
 	}
 }
 

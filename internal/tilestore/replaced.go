@@ -24,6 +24,24 @@ func listReplacedPaths(latestPath string) []string {
 //
 // Recovery: if a crash undoes a rename, the owner finds the same fault again.
 func Discard(options Options) error {
+	if err := freeReplacedDirectory(options); err != nil {
+		return err
+	}
+	return options.FS.Rename(options.Directory, options.ReplacedDirectory)
+}
+
+// CloneAside is Discard that also leaves the store in its place.
+func CloneAside(options Options) error {
+	if err := freeReplacedDirectory(options); err != nil {
+		return err
+	}
+	return Clone(options.FS, options.Directory, options.ReplacedDirectory)
+}
+
+// HasReplacedStore reports whether a store that Discard or CloneAside has left still exists.
+func HasReplacedStore(options Options) bool { return len(findReplacedPaths(options)) > 0 }
+
+func freeReplacedDirectory(options Options) error {
 	paths := listReplacedPaths(options.ReplacedDirectory)
 	index := slices.IndexFunc(paths, func(path string) bool { return durablefile.IsMissing(options.FS, path) })
 	if index < 0 {
@@ -32,12 +50,10 @@ func Discard(options Options) error {
 		}
 		return fmt.Errorf("cannot replace tile store %s: move or delete some of the %d stores %s*", options.Directory, len(paths), paths[0])
 	}
-	if index > 0 {
-		if err := durablefile.RenameWithSuffix(options.FS, paths[0], paths[index][len(paths[0]):]); err != nil {
-			return err
-		}
+	if index == 0 {
+		return nil
 	}
-	return options.FS.Rename(options.Directory, paths[0])
+	return durablefile.RenameWithSuffix(options.FS, paths[0], paths[index][len(paths[0]):])
 }
 
 // findReplacedPaths returns the stores that Discard has left.

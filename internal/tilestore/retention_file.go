@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -21,6 +22,9 @@ const (
 	maxSkippedCount     = (retentionSlotSize - retentionHeaderSize - retention.MaxEncodedSize - checksumSize) / 8
 )
 
+// unknownSegment is stored as zeros, because the field is incremented.
+const unknownSegment = math.MaxUint64
+
 // PruningState is what the store's maintenance keeps across restarts.
 type PruningState struct {
 	// Ages has the indexes of the entries as its positions.
@@ -36,6 +40,8 @@ type retentionRecord struct {
 	// The segments below archivedEnd are in the archive or pruned, except the skipped ones, which are in order.
 	archivedEnd uint64
 	skipped     []uint64
+	// firstStoredSegment is where the last SkipTo ended, or 0. In a record of an earlier release it is unknownSegment.
+	firstStoredSegment uint64
 }
 
 // retentionFile is safe for concurrent use, but its writers hold logWriter.syncMutex.
@@ -54,7 +60,10 @@ func (r *retentionRecord) marshal() []byte {
 	for _, number := range r.skipped {
 		slot = binary.BigEndian.AppendUint64(slot, number)
 	}
-	return appendChecksum(append(slot, timeline...)[:retentionSlotSize-checksumSize], 0, 0)
+	if slot = append(slot, timeline...); len(slot)+8 <= retentionSlotSize-checksumSize {
+		slot = binary.BigEndian.AppendUint64(slot, r.firstStoredSegment+1)
+	}
+	return appendChecksum(slot[:retentionSlotSize-checksumSize], 0, 0)
 }
 
 func parseRetentionSlot(slot []byte) (record retentionRecord, err error) {
@@ -71,6 +80,9 @@ func parseRetentionSlot(slot []byte) (record retentionRecord, err error) {
 	record.archivedEnd = binary.BigEndian.Uint64(body[16:])
 	for body = body[retentionHeaderSize:]; len(record.skipped) < skippedCount; body = body[8:] {
 		record.skipped = append(record.skipped, binary.BigEndian.Uint64(body))
+	}
+	if record.firstStoredSegment = unknownSegment; len(body) >= timelineSize+8 {
+		record.firstStoredSegment = binary.BigEndian.Uint64(body[timelineSize:]) - 1
 	}
 	record.pruning.Ages, err = retention.ParseTimeline(body[:timelineSize])
 	return record, err

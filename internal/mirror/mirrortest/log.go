@@ -50,6 +50,11 @@ func NewLog(t testing.TB, size int, scheme mtc.Scheme) *Log {
 	return newLog(t, NewSigner(t, "32473.1", scheme), appendEntries(nil, size, "main"))
 }
 
+// Extend returns a log with the same key that has size entries.
+func (l *Log) Extend(size int) *Log {
+	return newLog(l.t, l.Signer, appendEntries(slices.Clone(l.Entries), size, "main"))
+}
+
 // NewLogOf returns the empty log of a CA with id and a new key.
 func NewLogOf(t testing.TB, id string, scheme mtc.Scheme) *Log {
 	t.Helper()

@@ -24,51 +24,52 @@ const (
 	shortestRetention = 35 * 24 * time.Hour
 )
 
-// catchUp does for a mirror what a CA cannot once it has pruned the mirror's position: it supplies
-// the missing segments, and a pending checkpoint from which the CA has a consistency proof.
+// catchUp does for a mirror what a CA cannot once it is gone or has pruned the mirror's position: it supplies
+// the missing entries, and a pending checkpoint from which the CA has a consistency proof.
 func (m *logMaintainer) catchUp(ctx context.Context, now time.Time) error {
 	if m.Mirror == nil || m.Store.Err() != nil {
 		return nil
 	}
 	announcedSize, pending, cosigned := m.Mirror.GetCheckpoints()
-	size := m.Store.Size()
-	if m.stallPassCount++; size != m.lastSize || announcedSize < m.getSegmentEnd(size) {
+	size, limit := m.Store.Size(), m.Mirror.GetCopyLimit()
+	end := m.getSegmentEnd(size)
+	if size < cosigned.Size {
+		end = min(end, cosigned.Size)
+	}
+	if m.earlierPending.Size < end {
+		m.earlierPending = pending
+	}
+	if m.stallPassCount++; size != m.lastSize || end > min(limit, max(announcedSize, cosigned.Size)) {
 		m.lastSize, m.stallPassCount, m.firstSkipAttempt = size, 0, time.Time{}
 	}
 	var err error
 	if m.stallPassCount >= maxStallPassCount {
-		err = m.fetchNextSegment(ctx, now, pending, cosigned)
+		err = m.fetchEntries(ctx, now, end)
+	}
+	if err = errors.Join(err, m.Mirror.CompleteRepair()); limit < math.MaxUint64 {
+		return err
 	}
 	if sealedSize := m.getSealedSize(); 0 < pending.Size && pending.Size < sealedSize {
 		err = errors.Join(err, m.advancePending(ctx, sealedSize))
 	}
-	if minimumSize := m.Mirror.GetAbandonedMinimumSize(); minimumSize > 0 && pending.Size <= minimumSize { // A larger one needs discard-pending.
-		err = errors.Join(err, m.completeAbandonedLog(ctx, minimumSize))
-	}
-	return err
+	return errors.Join(err, m.completeAbandonedLog(ctx))
 }
 
 func (m *logMaintainer) getSegmentEnd(index uint64) uint64 {
 	return index - index%m.Store.SegmentSize() + m.Store.SegmentSize()
 }
 
-// fetchNextSegment completes the store's last segment from any source, or skips what all have pruned.
-func (m *logMaintainer) fetchNextSegment(ctx context.Context, now time.Time, pending, cosigned mtc.Checkpoint) error {
-	end := m.getSegmentEnd(m.Store.Size())
-	var pruned []source
+// fetchEntries extends the store to end from any source, or skips what all have pruned.
+func (m *logMaintainer) fetchEntries(ctx context.Context, now time.Time, end uint64) error {
+	var prunedByCA, prunedByPeers []source
 	hasSource := false
 	err := m.trySources(ctx, fmt.Sprintf("copy the entries below index %d", end), end, func(from source) error {
 		hasSource = true
-		for _, own := range []mtc.Checkpoint{cosigned, pending} {
-			if 0 < own.Size && own.Size <= from.checkpoint.Size {
-				if err := from.verifyPrefix(ctx, own.Size, own.Root); err != nil && !errors.Is(err, logclient.ErrPruned) {
-					return err
-				}
-			}
-		}
-		err := m.copySegment(ctx, from, end)
-		if errors.Is(err, logclient.ErrPruned) {
-			pruned = append(pruned, from)
+		err := m.copyEntries(ctx, from, end)
+		if errors.Is(err, logclient.ErrPruned) && from.isPeer {
+			prunedByPeers = append(prunedByPeers, from)
+		} else if errors.Is(err, logclient.ErrPruned) {
+			prunedByCA = append(prunedByCA, from)
 		}
 		return err
 	})
@@ -76,8 +77,8 @@ func (m *logMaintainer) fetchNextSegment(ctx context.Context, now time.Time, pen
 	case err == nil:
 		m.lastSize = end // Unless the CA uploads more, the next pass continues.
 		return m.Store.Sync()
-	case len(pruned) > 0 && !pruned[0].isPeer:
-		return m.skipPruned(ctx, now, pruned, cosigned, findUnresponsiveness(err))
+	case len(prunedByCA) > 0:
+		return m.skipPruned(ctx, now, append(prunedByCA, prunedByPeers...), findUnresponsiveness(err))
 	case !hasSource && errors.Is(err, errSourceBehind):
 		return nil // The segment is not published yet.
 	}
@@ -112,28 +113,30 @@ func (m *logMaintainer) mayRetain(ctx context.Context, now time.Time, from sourc
 	return err != nil || parseErr != nil || !now.After(time.Unix(notAfter, 0).Add(m.policy.Retention))
 }
 
-func (m *logMaintainer) copySegment(ctx context.Context, from source, end uint64) error {
+// copyEntries extends the store to end, with entries that are proven as those of an upload are.
+func (m *logMaintainer) copyEntries(ctx context.Context, from source, end uint64) error {
 	size, buffer := m.Store.Size(), new([]byte)
 	if size >= end {
 		return nil // The CA's upload has resumed.
+	}
+	err := m.proveSource(ctx, from, end)
+	if errors.Is(err, errUnproven) { // A skip needs to know whether the source has the entries.
+		_, readErr := from.ReadBundle(ctx, size/tilestore.TileWidth, buffer)
+		return cmp.Or(readErr, err)
+	} else if err != nil {
+		return err
 	}
 	root, err := m.Store.Root(size)
 	if err == nil && size > 0 {
 		err = from.verifyPrefix(ctx, size, root)
 	}
-	if err != nil {
-		return err
-	}
-	for start := size - size%tilestore.TileWidth; start < end; start += tilestore.TileWidth {
-		entries, err := from.ReadBundle(ctx, start/tilestore.TileWidth, buffer)
-		if err == nil {
-			err = m.Store.Append(start, entries, tilestore.HashEntries(entries))
-		}
-		if err != nil {
-			return err
+	for start := size - size%tilestore.TileWidth; err == nil && start < end; start += tilestore.TileWidth {
+		var entries [][]byte
+		if entries, err = from.ReadBundle(ctx, start/tilestore.TileWidth, buffer); err == nil {
+			err = m.Mirror.AppendEntries(start, entries[:min(uint64(len(entries)), end-start)])
 		}
 	}
-	return nil
+	return err
 }
 
 // skipPruned skips to the lowest minimum index of sources, the first of which is the CA's.
@@ -142,7 +145,7 @@ func (m *logMaintainer) copySegment(ctx context.Context, from source, end uint64
 // saw. Half of the peers must have cosigned and pruned the same entries. If the mirror's own
 // checkpoint is among them, nobody can prove it consistent any more, so it takes a majority of all
 // mirrors, which no other branch can have had. No peer is needed if the mirror itself cosigned the entries before it lost them.
-func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources []source, cosigned mtc.Checkpoint, silence error) error {
+func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources []source, silence error) error {
 	end, lowest := uint64(math.MaxUint64), sources[0]
 	for _, pruned := range sources {
 		minimumIndex, err := m.findSourceMinimumIndex(ctx, pruned)
@@ -153,30 +156,63 @@ func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources [
 			end, lowest = minimumIndex, pruned
 		}
 	}
-	roots, err := sources[0].fetchSegmentRoots(ctx, end, m.Store.SegmentSize())
+	root, err := sources[0].hashPrefix(ctx, end)
 	if err != nil {
 		return err
 	}
-	root := mtc.HashLeaves(roots)
-	peers := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.isPeer || s.verifyPrefix(ctx, end, root) != nil })
-	requiredCount := max(1, (len(m.PeerURLs)+1)/2)
-	if cosigned.Size > 0 && cosigned.Size <= sources[0].checkpoint.Size && sources[0].verifyPrefix(ctx, cosigned.Size, cosigned.Root) != nil {
-		requiredCount = (len(m.PeerURLs)+1)/2 + 1
+	sources = slices.DeleteFunc(sources, func(s source) bool { return s.verifyPrefix(ctx, end, root) != nil })
+	_, _, cosigned := m.Mirror.GetCheckpoints()
+	peerCount, hasCosigned, requiredCount := 0, false, (len(m.PeerURLs)+1)/2+1
+	for _, confirming := range sources {
+		if confirming.isPeer {
+			peerCount++
+		}
+		hasCosigned = hasCosigned || confirming.hasOwnCosignature
+		if cosigned.Size == 0 || confirming.verifyPrefix(ctx, cosigned.Size, cosigned.Root) == nil {
+			requiredCount = max(1, (len(m.PeerURLs)+1)/2)
+		}
 	}
-	hasCosigned := func(s source) bool {
-		return s.hasOwnCosignature && s.checkpoint.Size >= end && s.verifyPrefix(ctx, end, root) == nil
-	}
-	if len(peers) < requiredCount && !slices.ContainsFunc(sources, hasCosigned) {
+	if peerCount < requiredCount && !hasCosigned {
 		return fmt.Errorf("the CA has pruned the entries [%d, %d), which %d peers confirm and %d must; see minimum_indexes",
-			m.Store.Size(), end, len(peers), requiredCount)
+			m.Store.Size(), end, peerCount, requiredCount)
 	}
 	m.firstSkipAttempt = cmp.Or(m.firstSkipAttempt, time.Now()) // monotonic, unlike now
-	if silence != nil && time.Since(m.firstSkipAttempt) < unresponsiveSourceTimeout && (len(peers) == 0 || m.mayRetain(ctx, now, lowest, end)) {
+	if silence != nil && time.Since(m.firstSkipAttempt) < unresponsiveSourceTimeout && (peerCount == 0 || m.mayRetain(ctx, now, lowest, end)) {
 		return fmt.Errorf("waiting up to %v for a source that may still have the entries below index %d: %w", unresponsiveSourceTimeout, end, silence)
 	}
-	m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", m.Store.Size(), "minimum_index", end, "peer_count", len(peers))
-	m.lastSize = end
-	return m.Store.SkipTo(roots)
+	size := m.Store.Size()
+	for _, from := range sources {
+		if err = m.skipTo(ctx, from, end); err == nil {
+			m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", size, "minimum_index", end, "peer_count", peerCount)
+			m.lastSize = end
+			break
+		}
+	}
+	return err
+}
+
+// skipTo gives the store the segment roots of from below end. The mirror serves those within its cosigned checkpoint at
+// once, so they need a proof against it. It checks any others before it signs.
+func (m *logMaintainer) skipTo(ctx context.Context, from source, end uint64) error {
+	var pending, cosigned mtc.Checkpoint
+	if m.Mirror != nil {
+		_, pending, cosigned = m.Mirror.GetCheckpoints()
+	}
+	provenSize, err := from.findCommonSize(ctx, cosigned, pending)
+	if err != nil {
+		return err
+	}
+	if end <= cosigned.Size && provenSize < end {
+		return fmt.Errorf("skip to index %d: %w", end, errUnproven)
+	}
+	roots, err := from.fetchSegmentRoots(ctx, end, m.Store.SegmentSize())
+	if err != nil {
+		return err
+	}
+	if m.Mirror == nil {
+		return m.Store.SkipTo(roots)
+	}
+	return m.Mirror.SkipTo(roots, cosigned.Size)
 }
 
 // findSourceMinimumIndex returns the end of the last segment that from has pruned entirely.

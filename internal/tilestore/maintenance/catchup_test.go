@@ -208,3 +208,17 @@ func TestMirrorSkipsEntriesThatItHasCosigned(t *testing.T) {
 		})
 	}
 }
+
+func TestMirrorCopiesFromAPeerBelowItsPendingCheckpoint(t *testing.T) {
+	c := startPrunedCA(t, 0)
+	c.log.PeerURLs = []string{startSource(t, storetest.Create(t, tilestore.Options{}, c.cluster.Log.Entries[:caMinimumIndex+1]), c.cluster.Log.Signer)}
+	testutil.RequireNoError(t, c.runPasses(16))
+	c.mirror.WaitForResult(prunedLogSize)
+	c.mirror.AuditEntries(prunedLogSize)
+}
+
+func TestClaimedMinimumIndexIsBounded(t *testing.T) {
+	if _, err := (source{}).fetchSegmentRoots(t.Context(), 1<<47, 1<<16); err == nil || !strings.Contains(err.Error(), "the limit is") {
+		t.Errorf("error is %v, expected one that names the limit", err)
+	}
+}

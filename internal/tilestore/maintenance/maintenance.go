@@ -69,8 +69,18 @@ type Mirror interface {
 	// GetCheckpoints returns the largest size that the CA has signed in a request, and the mirror's
 	// pending and cosigned checkpoints. One that does not exist has size 0.
 	GetCheckpoints() (announcedSize uint64, pending, cosigned mtc.Checkpoint)
-	// HasCosigned reports whether checkpoint has a valid cosignature of the mirror.
+	// HasCosigned reports whether checkpoint has a valid cosignature of the mirror, and no discarded store may have its entries.
 	HasCosigned(checkpoint *mtc.SignedCheckpoint) bool
+	// GetCopyLimit returns the size to which the store may grow now, which is math.MaxUint64 while the mirror accepts uploads.
+	GetCopyLimit() uint64
+	// AddCheckpoint is add-checkpoint for a checkpoint whose only signature is the log's, which the caller has verified.
+	AddCheckpoint(oldSize uint64, proof []mtc.Hash, checkpoint *mtc.SignedCheckpoint) error
+	// AppendEntries stores entries that are proven against a checkpoint that the mirror has accepted.
+	AppendEntries(start uint64, entries [][]byte) error
+	// SkipTo is Store.SkipTo, unless the mirror's cosigned size has changed from cosignedSize.
+	SkipTo(segmentRoots []mtc.Hash, cosignedSize uint64) error
+	// CompleteRepair lets the mirror serve its checkpoint again once the store has regained the entries of it.
+	CompleteRepair() error
 	// AdoptCheckpoint makes checkpoint, whose tree starts with the first prefixSize stored entries, the
 	// pending one, if that is among those entries.
 	AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefixSize uint64) error
@@ -127,6 +137,12 @@ type logMaintainer struct {
 	lostCount         uint64   // the CA has pruned this many segments, and no source supplied the last of them
 	lostPassCount     int      // passes that have not tried to repair those
 	recheckedSegments []uint64 // since lostPassCount was 0
+
+	lastSourceIndex int // in SourceURLs and PeerURLs, of the source that last succeeded
+
+	// Both are prefixes of the mirror's pending checkpoint, which a source may never reach while the CA advances it.
+	earlierPending mtc.Checkpoint
+	provenPrefix   mtc.Checkpoint // of the entries that are copied next
 
 	lastSize         uint64    // of the store, after the last pass
 	firstSkipAttempt time.Time // of the current stall, or zero

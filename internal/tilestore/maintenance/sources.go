@@ -12,8 +12,12 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// lostRetryPassCount separates the attempts to repair a segment that the CA has pruned.
-const lostRetryPassCount = 60
+const (
+	// lostRetryPassCount separates the attempts to repair a segment that the CA has pruned.
+	lostRetryPassCount = 60
+	// maxSkippedSegments bounds the memory that a claimed minimum index can take. It allows 137 billion entries.
+	maxSkippedSegments = 1 << 21
+)
 
 // source is another copy of the log, at its checkpoint. It need not have the partial tiles of any
 // other size (tlog-tiles, "Partial Tiles").
@@ -49,10 +53,14 @@ func (m *logMaintainer) tryRepairSources(ctx context.Context, task string, end u
 	}, attempt)
 }
 
+// tryOpenedSources starts with the source that last succeeded, so that an unresponsive one delays only one attempt.
 func (m *logMaintainer) tryOpenedSources(task string, open func(url string) (source, error), attempt func(source) error) error {
 	urls := slices.Concat(m.SourceURLs, m.PeerURLs)
 	errs := []error{fmt.Errorf("%s: failed with all %d sources", task, len(urls))}
-	for index, url := range urls {
+	first := m.lastSourceIndex
+	for offset := range urls {
+		index := (first + offset) % len(urls)
+		url := urls[index]
 		opened, err := open(url)
 		if err == nil {
 			opened.isPeer = index >= len(m.SourceURLs)
@@ -60,6 +68,7 @@ func (m *logMaintainer) tryOpenedSources(task string, open func(url string) (sou
 		}
 		if err == nil {
 			m.logger.Warn("fetched from another copy of the log", "task", task, "source", url)
+			m.lastSourceIndex = index
 			return nil
 		}
 		errs = append(errs, err)
@@ -90,17 +99,32 @@ func (m *logMaintainer) openSource(ctx context.Context, url string, minimumSize 
 	return source{Tree: client.NewTree(checkpoint.Checkpoint), checkpoint: checkpoint, hasOwnCosignature: hasOwnCosignature}, nil
 }
 
+// hashPrefix returns the root of the first size entries of s.
+func (s source) hashPrefix(ctx context.Context, size uint64) (mtc.Hash, error) {
+	if treeSize := s.Checkpoint().Size; size > treeSize {
+		return mtc.Hash{}, fmt.Errorf("%w: it has size %d, expected at least %d", errSourceBehind, treeSize, size)
+	}
+	hashes, err := s.HashSubtrees(ctx, mtc.Subtree{End: size})
+	if err != nil {
+		return mtc.Hash{}, err
+	}
+	return hashes[0], nil
+}
+
 // verifyPrefix returns tilestore.ErrConflict unless the first size entries of s have root.
 func (s source) verifyPrefix(ctx context.Context, size uint64, root mtc.Hash) error {
-	hashes, err := s.HashSubtrees(ctx, mtc.Subtree{End: size})
-	if err == nil && hashes[0] != root {
-		return fmt.Errorf("%w: the root of size %d is %v at the source, expected %v", tilestore.ErrConflict, size, hashes[0], root)
+	hash, err := s.hashPrefix(ctx, size)
+	if err == nil && hash != root {
+		return fmt.Errorf("%w: the root of size %d is %v at the source, expected %v", tilestore.ErrConflict, size, hash, root)
 	}
 	return err
 }
 
 // fetchSegmentRoots returns the roots of the segments below end.
 func (s source) fetchSegmentRoots(ctx context.Context, end, segmentSize uint64) ([]mtc.Hash, error) {
+	if end/segmentSize > maxSkippedSegments {
+		return nil, fmt.Errorf("cannot skip to index %d, the limit is %d", end, maxSkippedSegments*segmentSize)
+	}
 	var segments []mtc.Subtree
 	for start := uint64(0); start < end; start += segmentSize {
 		segments = append(segments, mtc.Subtree{Start: start, End: start + segmentSize})
@@ -199,14 +223,8 @@ func (m *logMaintainer) repairBundles(ctx context.Context) (firstErr error) {
 func (m *logMaintainer) joinLog(ctx context.Context) error {
 	segmentSize := m.Store.SegmentSize()
 	end := m.JoinIndex - m.JoinIndex%segmentSize
-	if m.Store.Size() >= end {
+	if m.Store.Size() >= end || m.Mirror != nil && end > m.Mirror.GetCopyLimit() {
 		return nil
 	}
-	return m.trySources(ctx, fmt.Sprintf("join the log at index %d", end), end, func(from source) error {
-		roots, err := from.fetchSegmentRoots(ctx, end, segmentSize)
-		if err != nil {
-			return err
-		}
-		return m.Store.SkipTo(roots)
-	})
+	return m.trySources(ctx, fmt.Sprintf("join the log at index %d", end), end, func(from source) error { return m.skipTo(ctx, from, end) })
 }
