@@ -63,6 +63,15 @@ func (n *Node) GetPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) uint64 
 	return 0
 }
 
+// GetReloadedPruningLimit is GetPruningLimit for a process that prunes after runningDays until its restart. The limit of n is safe
+// only together with its retention, so nothing is pruned if that is longer.
+func (n *Node) GetReloadedPruningLimit(runningDays int, caID mtc.TrustAnchorID, logNumber uint16) uint64 {
+	if days := n.Storage.RetentionDays; days != runningDays && (days == 0 || days > runningDays) {
+		return 0
+	}
+	return n.GetPruningLimit(caID, logNumber)
+}
+
 // MayRetainLonger reports whether the node's policy can keep an entry that another node has rightly pruned.
 func (n *Node) MayRetainLonger() bool {
 	return n.Storage.RetentionDays != minRetentionDays || len(n.Storage.SafeToPruneBefore) > 0 || n.CosignerList != nil || n.Cluster != nil && n.Cluster.Policy.IsPublic()

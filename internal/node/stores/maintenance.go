@@ -37,7 +37,7 @@ func (s *Logs) ListMaintainedLogs(store *logstore.Store) (logs []maintenance.Log
 
 // GetPruningLimit follows reloads of the configuration.
 func (s *Logs) GetPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) *uint64 {
-	return new(s.live.Current().GetPruningLimit(caID, logNumber))
+	return new(s.live.Current().GetReloadedPruningLimit(s.live.Initial.Storage.RetentionDays, caID, logNumber))
 }
 
 // StartMaintenance maintains the tile stores that listLogs returns, until Stop.
