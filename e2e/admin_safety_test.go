@@ -123,7 +123,9 @@ func TestCertificateFromBeforeTheWindowIsNoReplacement(t *testing.T) {
 	checkCommand(nil, revokeRange, 1, "1 of its 1 valid certificates have no replacement")
 	obtainCertificate(t, subscriber, "shared.test")
 	// One of the window's two servers has renewed, so neither certificate may be revoked, together or in turn.
-	checkCommand(nil, revokeRange, 1, "0 of its 1 valid certificates have no replacement.\nTheir renewal window covers more than this range")
+	checkCommand(nil, revokeRange, 1, "0 of its 1 valid certificates have no replacement. 1 more share a name")
+	checkCommand(nil, "revoke-range --first 1/0 --last 1/1 --yes", 1, "2 more share a name")
+	obtainCertificate(t, subscriber, "shared.test") // It may be the renewal of the third server.
 	checkCommand(nil, "revoke-range --first 1/0 --last 1/1 --yes", 1, "2 more share a name")
 	obtainCertificate(t, subscriber, "shared.test")
 	checkCommand(nil, "revoke-range --first 1/0 --last 1/1 --yes", 0, "0 of its 2 valid certificates have no replacement")

@@ -1,15 +1,21 @@
 package e2e
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -115,15 +121,18 @@ func TestIncidentSelections(t *testing.T) {
 		serials = append(serials, formatSerial(obtainCertificate(t, []*testcluster.Subscriber{owner, other}[index%2], name)))
 	}
 	runSequencerCommand(cluster, "revoke", "--serial", serials[4])
+	serials = append(serials, formatSerial(obtainCertificate(t, other, "*.wild.test")))
 	formatTime := func(offset time.Duration) string { return time.Now().Add(offset).Format(time.RFC3339) }
 	for flags, expectedIndexes := range map[string][]int{
 		"--domain SHOP.test":                                {0, 1},
 		"--domain www.shop.test --domain other.test":        {1, 3},
 		"--account " + owner.Account.URL:                    {0, 2},
 		"--domain shop.test --account " + other.Account.URL: {1},
-		"--method http-01 --method dns-01":                  {0, 1, 2, 3},
+		"--method http-01 --method dns-01":                  {0, 1, 2, 3, 5},
+		"--domain pay.wild.test":                            {5},
+		"--domain a.pay.wild.test":                          nil,
 		"--method tls-alpn-01":                              nil,
-		"--issued-from " + formatTime(-30*time.Minute) + " --issued-before " + formatTime(time.Minute): {0, 1, 2, 3},
+		"--issued-from " + formatTime(-30*time.Minute) + " --issued-before " + formatTime(time.Minute): {0, 1, 2, 3, 5},
 		"--issued-from " + formatTime(time.Minute):                                                     nil,
 		"--issued-before " + formatTime(-30*time.Minute):                                               nil,
 	} {
@@ -142,4 +151,27 @@ func TestIncidentSelections(t *testing.T) {
 	checkCommand(nil, "incident create --name test --account nobody", 2, "neither an account URL nor an account ID")
 	checkCommand(nil, "incident create --name a/b --domain shop.test", 2, "expected a letter or digit")
 	checkCommand(nil, "incident list", 0, "There is no incident.")
+}
+
+func TestIncidentIncludesOrdersThatAreBeingIssued(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	owner, checkCommand := cluster.NewSubscriber(t), newAdminCommandChecker(t, cluster)
+	obtainCertificate(t, owner, "issued.shop.test")
+	order := testutil.Must(owner.PrepareOrder(t.Context(), "processing.shop.test"))
+	mirrors := cluster.ListNames(config.RoleMirror)[:3]
+	cluster.SignalNodes(syscall.SIGSTOP, mirrors...)
+	request := newFinalizeRequest(testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "processing.shop.test")
+	var state acme.Order
+	testutil.Must(owner.Client.Post(t.Context(), owner.Account, order.Finalize, request, &state))
+	checkEqual(t, "the status without a quorum of mirrors", state.Status, acme.StatusProcessing)
+	checkCommand(nil, "incident create --name shop --domain shop.test", 0, "Its 2 certificates")
+	checkCommand(nil, "incident revoke --name shop --all --before-renewal --yes", 0, "Revoked 2 certificates")
+	cluster.SignalNodes(syscall.SIGCONT, mirrors...)
+
+	obtainCertificate(t, owner, "later.shop.test")
+	cluster.KillNodes(cluster.ListNames(config.RoleShard)...)
+	const create = "incident create --name later --domain shop.test"
+	checkCommand(nil, create, 1, "could omit orders that are being issued")
+	checkCommand(nil, create+" --skip-backlog", 0, "Its 1 certificates")
 }

@@ -32,7 +32,7 @@ const sortedRecordCount = 100_000
 type auditCommand struct {
 	nodeFlags
 	Name    string     `placeholder:"NAME" help:"Only records of this DNS name, wildcard name or IP address."`
-	Domain  string     `placeholder:"DOMAIN" help:"Only records of this domain and of all names below it."`
+	Domain  string     `placeholder:"DOMAIN" help:"Only records of this domain, of all names below it, and of a wildcard that covers it."`
 	Method  []string   `placeholder:"METHOD" enum:"http-01,dns-01,tls-alpn-01,dns-account-01,dns-persist-01" help:"Only validations by one of these methods, and the certificates that rely on them; repeatable."`
 	Address string     `placeholder:"ADDRESS" help:"Only records of requests from this IP address, or from a range such as 192.0.2.0/24."`
 	Account string     `placeholder:"ACCOUNT" help:"Only records of this account: its URL or ID."`

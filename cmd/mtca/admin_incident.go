@@ -96,6 +96,15 @@ func (f *incidentWindowFlags) planWindow(certificateCount int, now time.Time) (*
 	return window, nil
 }
 
+// planWindowNow is planWindow at the time of the sequencer's leader.
+func (f *incidentWindowFlags) planWindowNow(ctx context.Context, node nodeFlags, certificateCount int) (*sequenceradmin.RenewalWindow, error) {
+	now, err := fetchLeaderTime(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	return f.planWindow(certificateCount, now)
+}
+
 func describeIncidentWindow(window *sequenceradmin.RenewalWindow) string {
 	return fmt.Sprintf("Its %d certificates are to be renewed between %s and %s, at %.1f per second on average.\nClients that run once a day need until %s.",
 		window.SetSize, formatTime(window.Start), formatTime(window.End), float64(window.SetSize)/window.End.Sub(window.Start).Seconds(),
@@ -118,9 +127,7 @@ Example:
 }
 
 func (c *createIncidentCommand) Run(ctx context.Context) error {
-	if _, err := c.planWindow(0, time.Now()); err != nil { // The selection may take minutes.
-		return err
-	} else if err := c.checkSelection(); err != nil {
+	if err := c.checkSelection(); err != nil {
 		return usageError{err}
 	}
 	if existing, err := c.findIncident(ctx); err != nil {
@@ -128,11 +135,14 @@ func (c *createIncidentCommand) Run(ctx context.Context) error {
 	} else if existing != nil {
 		return fmt.Errorf(`nothing was changed: incident %q exists; choose another name, or use "mtca admin incident set-window"`, c.Name)
 	}
+	if _, err := c.planWindowNow(ctx, c.nodeFlags, 0); err != nil { // The selection may take minutes.
+		return err
+	}
 	serials, err := c.selectCertificates(ctx, c.nodeFlags)
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	window, err := c.planWindow(int(serials.Len()), time.Now())
+	window, err := c.planWindowNow(ctx, c.nodeFlags, int(serials.Len()))
 	if err != nil {
 		return err
 	}
@@ -182,7 +192,7 @@ func (c *setIncidentWindowCommand) Run(ctx context.Context) error {
 	if c.ExplanationURL == "" {
 		c.ExplanationURL = previous.ExplanationURL
 	}
-	window, err := c.planWindow(previous.SetSize, time.Now())
+	window, err := c.planWindowNow(ctx, c.nodeFlags, previous.SetSize)
 	if err != nil {
 		return err
 	}

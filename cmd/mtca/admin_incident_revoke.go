@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -18,7 +17,7 @@ type revokeIncidentCommand struct {
 	All           bool   `help:"Revoke all certificates."`
 	Reason        string `default:"superseded" enum:"unspecified,affiliationChanged,superseded,cessationOfOperation,privilegeWithdrawn" help:"One of ${enum} (default: ${default})."`
 	BeforeRenewal bool   `help:"Revoke although sites have not had the time to follow the renewal window."`
-	SkipCount     bool   `help:"With --all, do not look for replacements, which reads all entries since the window was set."`
+	SkipCount     bool   `help:"With --all, do not look for replacements, which reads the unexpired entries of all CAs."`
 	DryRun        bool   `help:"Print the serial numbers that would be revoked, and change nothing."`
 	confirmationFlag
 }
@@ -70,10 +69,11 @@ func (c *revokeIncidentCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	preview += fmt.Sprintf("\nThis revokes %d valid certificates as %s.", validCount, c.Reason)
-	isSafe := unreplacedCount == 0 && !incident.Schedule.HasWiderWindow
-	if err := checkGraceEnd(time.Unix(incident.Schedule.LastWindowEnd, 0), time.Now()); err != nil && !isSafe && !c.BeforeRenewal {
-		fmt.Fprintln(os.Stderr, preview)
-		return err
+	if unreplacedCount > 0 && !c.BeforeRenewal {
+		if err := checkGraceEnd(ctx, c.nodeFlags, &incident.Schedule); err != nil {
+			fmt.Fprintln(os.Stderr, preview)
+			return err
+		}
 	}
 	if c.DryRun {
 		fmt.Fprintf(os.Stderr, "%s\nNothing was changed.\n", preview)

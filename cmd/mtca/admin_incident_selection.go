@@ -28,11 +28,12 @@ const maxSerialFileSize = 1 << 30
 type selectionFlags struct {
 	SerialsFile   string    `placeholder:"FILE" help:"A file with one serial number on each line. A comment starts with #."`
 	Account       []string  `sep:"none" placeholder:"URL" help:"The account that ordered it, by its URL or ID; repeatable."`
-	Domain        []string  `sep:"none" placeholder:"NAME" help:"A name or address of the certificate, or a parent domain of one; repeatable."`
+	Domain        []string  `sep:"none" placeholder:"NAME" help:"A name or address of the certificate, a parent domain of one, or a name that its wildcard covers; repeatable."`
 	Method        []string  `sep:"none" enum:"http-01,dns-01,tls-alpn-01,dns-account-01,dns-persist-01" placeholder:"METHOD" help:"The validation method of one of its names: one of ${enum}; repeatable."`
 	IssuedFrom    time.Time `placeholder:"RFC3339" help:"The earliest time of the order's finalization, which is an hour after notBefore."`
 	IssuedBefore  time.Time `placeholder:"RFC3339" help:"The exclusive end of that time."`
 	UnknownOrigin string    `default:"fail" enum:"fail,include,exclude" help:"What --account and --method do with a certificate whose issuance record is missing: one of ${enum}."`
+	SkipBacklog   bool      `help:"Do not wait for the shards' finalized orders. Those that are not in the log yet get certificates outside the incident."`
 }
 
 func (f *selectionFlags) checkSelection() error {
@@ -72,7 +73,7 @@ func (f *selectionFlags) buildSelector() (selector sequenceradmin.Selector, err 
 
 // selectCertificates returns an error instead of an empty set.
 func (f *selectionFlags) selectCertificates(ctx context.Context, node nodeFlags) (serials *verify.SerialSet, err error) {
-	list, err := callOperation(ctx, node, sequenceradmin.ListLogs, &admin.Empty{})
+	list, err := f.fetchLogs(ctx, node)
 	if err != nil {
 		return nil, err
 	}
@@ -87,14 +88,26 @@ func (f *selectionFlags) selectCertificates(ctx context.Context, node nodeFlags)
 	return serials, err
 }
 
+// fetchLogs waits for the orders that a search would otherwise omit.
+func (f *selectionFlags) fetchLogs(ctx context.Context, node nodeFlags) (*sequenceradmin.LogList, error) {
+	if f.SerialsFile != "" || f.SkipBacklog {
+		return callOperation(ctx, node, sequenceradmin.ListLogs, &admin.Empty{})
+	}
+	list, err := callOperation(ctx, node, sequenceradmin.AwaitBacklogs, &sequenceradmin.BacklogRequest{NeedsOrigins: len(f.Account)+len(f.Method) > 0})
+	if err != nil {
+		return nil, fmt.Errorf("the selection could omit orders that are being issued; repeat the command, or add --skip-backlog and create another incident later: %w", err)
+	}
+	return list, nil
+}
+
 // loadSerialFile omits the certificates that expired days ago.
 func loadSerialFile(path string, logs []sequenceradmin.LogSummary) (*verify.SerialSet, error) {
 	return inputfile.LoadWithLimit(path, maxSerialFileSize, func(data []byte) (*verify.SerialSet, error) {
 		serials, expiredCount := new(verify.SerialSet), 0
 		err := inspect.VisitSerialFile(data, func(serial mtc.Serial) error {
 			switch logIndex := int(serial.LogNumber()) - 1; {
-			case logIndex >= len(logs) || serial.Index() >= logs[logIndex].Size:
-				return fmt.Errorf("%s is not a certified entry of this CA", serial.Describe())
+			case logIndex >= len(logs) || serial.Index() >= logs[logIndex].LoggedSize:
+				return fmt.Errorf("%s is not a certified entry of this CA, and none that awaits certification", serial.Describe())
 			case serial.Index() < logs[logIndex].ExpiredSize:
 				expiredCount++
 			default:

@@ -32,8 +32,8 @@ type incidentStatusCommand struct {
 }
 
 func (incidentStatusCommand) Help() string {
-	return `It reads the incident's entries, and all that were logged since its window was set. A certificate is replaced once
-each of its names is in as many later certificates as in the incident's.
+	return `It reads the unexpired entries of all CAs. A certificate is replaced once each of its names is in as many new
+certificates as were unexpired when the window was set.
 
 Example:
   mtca admin incident status --config /etc/mtca/sequencer-1/node.toml --name caa-2027 --every 10m`
@@ -79,7 +79,7 @@ func (f incidentFlags) fetchMembers(ctx context.Context, incident *sequencerapi.
 	if err != nil {
 		return nil, err
 	}
-	return newReplacementCounter(f.nodeFlags, list.Logs, incident.Schedule.ReplacementStart, newProgressReporter("Counting", "entries")).ListMembers(ctx, &incident.Window)
+	return newReplacementCounter(f.nodeFlags, list.Logs, &incident.Schedule, newProgressReporter("Counting", "entries")).ListMembers(ctx, &incident.Window)
 }
 
 // recordCounts only warns, because nothing but the plot depends on the record.
@@ -104,9 +104,6 @@ func describeIncidentCounts(incident *sequencerapi.Incident, counts sequencerapi
 		{counts.Expired, "expired"},
 	} {
 		text += fmt.Sprintf("\n  %10d %s", row.count, row.description)
-	}
-	if incident.Schedule.HasWiderWindow {
-		text += "\nA later renewal window covers some of them and other certificates, so a replacement may be that of another server with the same name."
 	}
 	return text
 }

@@ -6,25 +6,40 @@ import (
 	"os"
 	"time"
 
+	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
-	"heliotrope.example/mtca/mtc"
 )
 
 const countProgressInterval = 5 * time.Second
 
 // renewalProgress describes how far the sites of a range of certificates have renewed.
 type renewalProgress struct {
-	schedule *sequenceradmin.RenewalSchedule
+	schedule *sequencerapi.RenewalSchedule
 	counts   *sequenceradmin.ReplacementCounts // nil if unknown
 }
 
-func newReplacementCounter(node nodeFlags, logs []sequenceradmin.LogSummary, replacementStart mtc.Serial, report func(uint64, uint64)) *sequenceradmin.ReplacementCounter {
+// fetchLeaderTime returns the time by which the commands decide.
+func fetchLeaderTime(ctx context.Context, node nodeFlags) (time.Time, error) {
+	list, err := callOperation(ctx, node, sequenceradmin.ListLogs, &admin.Empty{})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return sequenceradmin.GetLeaderTime(list)
+}
+
+// bindOperation returns callOperation for one node and operation.
+func bindOperation[Request, Reply any](node nodeFlags, operation admin.Operation[Request, Reply]) func(context.Context, *Request) (*Reply, error) {
+	return func(ctx context.Context, request *Request) (*Reply, error) {
+		return callOperation(ctx, node, operation, request)
+	}
+}
+
+func newReplacementCounter(node nodeFlags, logs []sequenceradmin.LogSummary, schedule *sequencerapi.RenewalSchedule, report func(uint64, uint64)) *sequenceradmin.ReplacementCounter {
 	return &sequenceradmin.ReplacementCounter{
-		Logs: logs, ReplacementStart: replacementStart, ReportProgress: report,
-		ListNames: func(ctx context.Context, query *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
-			return callOperation(ctx, node, sequenceradmin.ListCertificateNames, query)
-		},
+		Logs: logs, Schedule: *schedule, ReportProgress: report, ListNames: bindOperation(node, sequenceradmin.ListCertificateNames),
+		ListOtherCAs: bindOperation(node, sequenceradmin.ListOtherCAs), ListOtherNames: bindOperation(node, sequenceradmin.ListOtherCertificateNames),
+		ReportUncertainty: func(reason error) { fmt.Fprintf(os.Stderr, "mtca: warning: %v\n", reason) },
 	}
 }
 
@@ -34,7 +49,7 @@ func (c *revokeRangeCommand) fetchRenewalProgress(ctx context.Context, logs []se
 	if err != nil || c.SkipCount {
 		return progress, err
 	}
-	counter := newReplacementCounter(c.nodeFlags, logs, progress.schedule.ReplacementStart, newProgressReporter("Counting replacements, which --skip-count omits", "entries"))
+	counter := newReplacementCounter(c.nodeFlags, logs, progress.schedule, newProgressReporter("Counting replacements, which --skip-count omits", "entries"))
 	switch counts, err := counter.CountReplacements(ctx, c.getRange()); {
 	case ctx.Err() != nil:
 		return progress, fmt.Errorf("nothing was changed: %w", context.Cause(ctx))
@@ -54,11 +69,8 @@ func (p renewalProgress) describe() string {
 			text += fmt.Sprintf(" %d more share a name that has fewer replacements than certificates.", p.counts.Uncertain)
 		}
 	}
-	if p.schedule.HasWiderWindow {
-		text += "\nTheir renewal window covers more than this range, so a replacement may be that of another server with the same name."
-	}
-	switch end := p.schedule.LastWindowEnd; {
-	case end.IsZero():
+	switch end := time.Unix(p.schedule.LastWindowEnd, 0); {
+	case p.schedule.LastWindowEnd == 0:
 		return text + "\nNo renewal window has asked their sites to renew."
 	case !p.schedule.IsComplete:
 		return text + fmt.Sprintf("\nOnly a part of the range has a renewal window, whose end is %s.", formatTime(end))
@@ -68,16 +80,20 @@ func (p renewalProgress) describe() string {
 }
 
 // checkGracePeriod returns an error if a site that follows its renewal window may still use a certificate of the range.
-func (p renewalProgress) checkGracePeriod(now time.Time) error {
-	if !p.schedule.HasWiderWindow && p.counts != nil && p.counts.Unreplaced+p.counts.Uncertain == 0 {
+func (p renewalProgress) checkGracePeriod(ctx context.Context, node nodeFlags) error {
+	if p.counts != nil && p.counts.Unreplaced+p.counts.Uncertain == 0 {
 		return nil
 	}
-	return checkGraceEnd(p.schedule.LastWindowEnd, now)
+	return checkGraceEnd(ctx, node, p.schedule)
 }
 
-// checkGraceEnd returns an error until every site has had the time to follow a window that ends at windowEnd.
-func checkGraceEnd(windowEnd, now time.Time) error {
-	graceEnd := windowEnd.Add(sequenceradmin.RenewalGracePeriod)
+// checkGraceEnd returns an error until every site has had the time to follow the windows of schedule.
+func checkGraceEnd(ctx context.Context, node nodeFlags, schedule *sequencerapi.RenewalSchedule) error {
+	now, err := fetchLeaderTime(ctx, node)
+	if err != nil {
+		return err
+	}
+	graceEnd := time.Unix(schedule.LastWindowEnd, 0).Add(sequenceradmin.RenewalGracePeriod)
 	if !now.Before(graceEnd) {
 		return nil
 	}

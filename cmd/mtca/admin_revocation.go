@@ -100,7 +100,7 @@ type revokeRangeCommand struct {
 	nodeFlags
 	serialRangeFlags
 	BeforeRenewal bool `help:"Revoke although sites have not had the time to follow the range's renewal window."`
-	SkipCount     bool `help:"Do not count the replacements, which reads the range and all later entries of the log."`
+	SkipCount     bool `help:"Do not count the replacements, which reads the unexpired entries of all CAs."`
 	confirmationFlag
 }
 
@@ -127,6 +127,9 @@ func (c *revokeRangeCommand) describeRange(logs []sequenceradmin.LogSummary) str
 			text += fmt.Sprintf("\n  Log %d: %d of its %d certified entries (%.1f%%), of which up to %d are unexpired.",
 				number, count, log.Size, 100*float64(count)/float64(log.Size), countEntriesFrom(log.ExpiredSize))
 		}
+		if first, end := max(serials.Start, mtc.NewSerial(number, log.Size)), min(serials.End, mtc.NewSerial(number, log.LoggedSize)); first < end {
+			text += fmt.Sprintf("\n  Log %d: %d entries that are not certified.", number, uint64(end-first))
+		}
 	}
 	return text
 }
@@ -144,9 +147,11 @@ func (c *revokeRangeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	preview := c.describeRange(list.Logs) + "\n" + renewals.describe()
-	if err := renewals.checkGracePeriod(time.Now()); err != nil && !c.BeforeRenewal {
-		fmt.Fprintln(os.Stderr, preview)
-		return err
+	if !c.BeforeRenewal {
+		if err := renewals.checkGracePeriod(ctx, c.nodeFlags); err != nil {
+			fmt.Fprintln(os.Stderr, preview)
+			return err
+		}
 	}
 	if err := c.confirmAction(ctx, preview); err != nil {
 		return err
@@ -178,7 +183,10 @@ Example:
 }
 
 func (c *setRenewalWindowCommand) Run(ctx context.Context) error {
-	now := time.Now()
+	now, err := fetchLeaderTime(ctx, c.nodeFlags)
+	if err != nil {
+		return err
+	}
 	if c.Start.IsZero() {
 		c.Start = now
 	}

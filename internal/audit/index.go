@@ -71,6 +71,12 @@ func visitSuffixes(name string, visit func(suffix string)) {
 	}
 }
 
+// findLongestSuffix returns the last suffix of visitSuffixes, or "".
+func findLongestSuffix(name string) (longest string) {
+	visitSuffixes(name, func(suffix string) { longest = suffix })
+	return longest
+}
+
 // getNetwork returns the /24 of an IPv4 address, or the /48 of an IPv6 address.
 func getNetwork(address []byte) []byte {
 	if len(address) == net.IPv6len {
@@ -81,15 +87,17 @@ func getNetwork(address []byte) []byte {
 
 // listKeys returns keys of which each match has one, or nil if q needs a scan.
 func (q *Query) listKeys() []uint32 {
-	name := ""
-	visitSuffixes(cmp.Or(q.Name, q.Domain), func(suffix string) { name = suffix })
+	name := findLongestSuffix(cmp.Or(q.Name, q.Domain))
 	switch h := new(keyHasher); {
 	case q.Serial != 0:
 		return []uint32{h.hashSerial(q.Serial), hashKey(h, domainRange, ""), h.hashSerialBlock(q.Serial)}
 	case len(q.Order) > 0:
 		return []uint32{h.hashOrder(q.Order)}
-	case name != "":
+	case name != "" && q.Name != "":
 		return []uint32{hashKey(h, domainName, name)}
+	case name != "":
+		_, parent, _ := strings.Cut(q.Domain, ".")
+		return []uint32{hashKey(h, domainName, name), hashKey(h, domainName, findLongestSuffix("*."+parent))}
 	case len(q.Account) > 0:
 		return []uint32{hashKey(h, domainAccount, q.Account)}
 	case len(q.Network) > 0 && int(q.NetworkBitCount) >= 8*len(getNetwork(q.Network)):

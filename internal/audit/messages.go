@@ -101,7 +101,7 @@ type Query struct {
 	Serial   mtc.Serial `json:"serial,omitzero"`
 	CANumber uint8      `json:"ca_number,omitzero"`
 	Kinds    []Kind     `json:"kinds,omitempty"`
-	// Domain matches itself and all names below it.
+	// Domain matches itself, all names below it, and the wildcard that covers it.
 	Domain string `json:"domain,omitempty"`
 	// Methods matches a record with any of them.
 	Methods MethodSet `json:"methods,omitzero"`

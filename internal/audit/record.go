@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -176,10 +177,7 @@ func (q *Query) Matches(r *Record) bool {
 		(q.Serial == 0 || r.containsSerial(q.Serial))
 }
 
-func (q *Query) containsName(name string) bool {
-	labels, hasSuffix := strings.CutSuffix(name, q.Domain)
-	return hasSuffix && (labels == "" || strings.HasSuffix(labels, "."))
-}
+func (q *Query) containsName(name string) bool { return sequencerapi.OverlapsDomain(name, q.Domain) }
 
 func (q *Query) containsAddress(encoded []byte) bool {
 	network, _ := netip.AddrFromSlice(q.Network)

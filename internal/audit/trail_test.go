@@ -120,7 +120,8 @@ func (f *testTrail) checkQueries() {
 		for start := range labels {
 			check(Query{Domain: strings.Join(labels[start:], ".")}, func(r *Record) bool {
 				others := strings.Split(r.Names[0], ".")
-				return slices.Equal(others[max(len(others)-len(labels[start:]), 0):], labels[start:])
+				return slices.Equal(others[max(len(others)-len(labels[start:]), 0):], labels[start:]) ||
+					others[0] == "*" && slices.Equal(others[1:], labels[start+1:])
 			})
 		}
 		for _, size := range []int{1, len(sample.Address) - 1, len(sample.Address)} {
@@ -208,5 +209,17 @@ func TestSerialNumberFindsOnlyTheSetsThatContainIt(t *testing.T) {
 			}
 		}
 		f.closeSegment()
+	}
+}
+
+func TestDomainSearchFindsTheWildcardThatCoversIt(t *testing.T) {
+	f := newTestTrail(t)
+	for _, parent := range []string{"test", "shop.test", "c.b.a.shop.test"} {
+		record := &Record{Kind: KindCertificateIssued, Time: 1000, Names: []string{"*." + parent}}
+		f.update(func() { f.trail.Append(f.buffer, record) })
+		f.closeSegment()
+		if found := f.findRecords(Query{Domain: "pay." + parent}); !bytes.Equal(found, rpc.Encode(record)) {
+			t.Errorf("the search for pay.%s found %d bytes, expected the record of its wildcard", parent, len(found))
+		}
 	}
 }

@@ -34,6 +34,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
 	handleAsVerifiedLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetRenewalSchedule, withCurrentState((*leader).handleGetRenewalSchedule))
+	handleAsLeader(s, mux, sequencerapi.GetOverview, withCurrentState((*leader).handleGetOverview))
 	handleAsVerifiedLeader(s, mux, sequencerapi.ListCertificateNames, (*leader).handleListCertificateNames)
 	handleAsVerifiedLeader(s, mux, sequencerapi.AddSetBlock, withCurrentState((*leader).handleAddSetBlock))
 	handleAsVerifiedLeader(s, mux, sequencerapi.ListIncidents, withCurrentState((*leader).handleListIncidents))

@@ -7,7 +7,6 @@ import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/state"
-	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -19,14 +18,14 @@ const (
 	maxSetRanges = 1 << 24
 )
 
-// checkBlock accepts only certified entries, which every history of the log shares.
+// checkBlock accepts only logged entries. No other entry gets their serial numbers, because a log that loses entries is closed.
 func checkBlock(view *state.View, block *sequencerapi.SerialBlock) error {
 	if err := block.Validate(); err != nil {
 		return newRejection("%v", err)
 	}
 	last := block.GetEnd() - 1
-	if last.LogNumber() > view.GetLogNumber() || last.Index() >= view.GetLog(last.LogNumber()).CertifiedSize {
-		return newRejection("%s is not a certified entry", last.Describe())
+	if last.LogNumber() == 0 || last.LogNumber() > view.GetLogNumber() || last.Index() >= view.GetLog(last.LogNumber()).Size {
+		return newRejection("%s is not in the log", last.Describe())
 	}
 	byteCount, events := len(block.Data), view.GetEvents().Sets.Events
 	for index := range events {
@@ -73,15 +72,6 @@ func checkIncidentWindow(view *state.View, window *sequencerapi.RenewalWindow) e
 	return nil
 }
 
-// findFirstUnexpired returns a serial number below which every certificate has expired.
-func findFirstUnexpired(view *state.View) mtc.Serial {
-	number := uint16(1)
-	for number < view.GetLogNumber() && view.GetLog(number).ExpiredSize >= view.GetLog(number).CertifiedSize {
-		number++
-	}
-	return mtc.NewSerial(number, view.GetLog(number).ExpiredSize)
-}
-
 // findIncidentWindows returns the ascending indexes of the latest window of each incident that has a retained certificate.
 func findIncidentWindows(windows []sequencerapi.RenewalWindow, expired verify.ExpiredSizes) (indexes []int) {
 	isListed := make(map[string]bool)
@@ -100,15 +90,16 @@ func (l *leader) handleListIncidents(_ *rpc.Empty, reply func(*sequencerapi.Inci
 	l.loop.Go(func() { reply(listIncidents(events, expired), nil) }, func() {})
 }
 
-// listIncidents includes in each schedule the later windows that apply to some of the incident's certificates.
+// listIncidents counts replacements from each incident's own window. Later windows for some of its certificates only extend LastWindowEnd.
 func listIncidents(events *logstore.EventIndex, expired verify.ExpiredSizes) *sequencerapi.IncidentList {
 	list := new(sequencerapi.IncidentList)
 	for _, index := range findIncidentWindows(events.RenewalWindows, expired) {
 		own := &events.RenewalWindows[index]
 		schedule := sequencerapi.RenewalSchedule{IsComplete: true}
+		schedule.CountFrom(own)
 		for _, window := range events.RenewalWindows[index:] {
 			if window.SetID == own.SetID || events.Sets.Overlaps(own, &window) {
-				schedule.AddWindow(&window, window.SetID != own.SetID)
+				schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)
 			}
 		}
 		list.Incidents = append(list.Incidents, sequencerapi.Incident{Window: *own, Schedule: schedule})

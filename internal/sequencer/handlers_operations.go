@@ -95,9 +95,11 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 		return
 	}
 	window.NextSerial = mtc.NewSerial(l.state.GetLogNumber(), l.state.GetCurrentLog().Size)
-	if window.SetID != 0 {
-		window.SetAt, window.FirstUnexpired = l.loop.Now().Unix(), findFirstUnexpired(l.state)
+	if window.SetAt, err = l.readClock(); err != nil {
+		reply(nil, err)
+		return
 	}
+	window.FirstUnexpired = findFirstUnexpired(l.state, window.SetAt)
 	l.detector.proposeChecked(&state.Command{RenewalWindow: window}, replyWithResult(reply))
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
@@ -18,6 +17,30 @@ import (
 // maxNamedEntries bounds one reply of ListCertificateNames to 2 MB, at 100 names for each certificate.
 const maxNamedEntries = 2048
 
+func (l *leader) handleGetOverview(request *sequencerapi.OverviewRequest, reply func(*sequencerapi.Overview, error)) {
+	overview := &sequencerapi.Overview{FirstUnexpired: findFirstUnexpired(l.state, request.UnexpiredAt), WindowCount: len(l.state.GetEvents().RenewalWindows)}
+	if now, err := l.readClock(); err == nil {
+		overview.Time = now
+	}
+	for index, log := range l.state.ListLogs() {
+		overview.Logs = append(overview.Logs, sequencerapi.LogSummary{Size: l.state.GetPublished(uint16(index + 1)).Size, ExpiredSize: log.ExpiredSize, LoggedSize: log.Size})
+	}
+	reply(overview, nil)
+}
+
+// findFirstUnexpired returns a serial number below which every certificate had expired at a Unix time.
+func findFirstUnexpired(view *state.View, at int64) mtc.Serial {
+	events := view.GetEvents()
+	for number := uint16(1); ; number++ {
+		log := view.GetLog(number)
+		if events.FindLastLandmark(number, func(landmark *sequencerapi.LandmarkRecord) bool { return landmark.Size <= log.ExpiredSize }).Expiry >= max(at, 1) {
+			return mtc.NewSerial(number, events.FindExpiredLandmark(number, at).Size)
+		} else if log.ExpiredSize < log.CertifiedSize || number == view.GetLogNumber() {
+			return mtc.NewSerial(number, log.ExpiredSize)
+		}
+	}
+}
+
 func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery, reply func(*sequencerapi.CertificateNames, error)) {
 	logNumber := query.Start.LogNumber()
 	if logNumber == 0 || logNumber > l.state.GetLogNumber() || logNumber != query.End.LogNumber() {
@@ -25,11 +48,11 @@ func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery
 		return
 	}
 	log, sizes, events := l.state.GetStore(logNumber), l.state.GetLog(logNumber), l.state.GetEvents()
-	start, end := max(query.Start.Index(), log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.CertifiedSize)
+	start, end := max(query.Start.Index(), log.Tiles.MinimumIndex()), min(query.End.Index(), sizes.Size)
 	if query.UnexpiredAt == 0 {
 		start = max(start, sizes.ExpiredSize)
 	}
-	if query.OmitsAbandoned {
+	if query.IsForReplacements {
 		end = min(end, sizes.CertifiedSize-sizes.AbandonedCount)
 	}
 	if start >= end {
@@ -46,11 +69,12 @@ func (l *leader) handleListCertificateNames(query *sequencerapi.CertificateQuery
 		}
 	}
 	singles, err := state.ListRevokedSerials(l.replica.State(), serials.Start, serials.End)
-	if err != nil {
-		reply(nil, markUnavailable(err))
+	now, clockErr := l.readClock()
+	if err := cmp.Or(markUnavailable(err), clockErr); err != nil {
+		reply(nil, err)
 		return
 	}
-	scan := &certificateScan{query: query, serials: serials, singles: singles, events: events, now: l.loop.Now()}
+	scan := &certificateScan{query: query, serials: serials, singles: singles, events: events, now: time.Unix(now, 0)}
 	l.loop.Go(func() {
 		names, err := scan.readCertificates(log)
 		reply(names, markUnavailable(err))
@@ -88,10 +112,11 @@ func (s *certificateScan) readCertificates(log *logstore.Log) (*sequencerapi.Cer
 		return nil, err
 	}
 	result, isInRevokedRange := &sequencerapi.CertificateNames{Next: s.serials.End}, markRevokedRanges(s.serials, s.events.RevokedRanges)
-	isForSet := s.query.SetID != 0
+	isForSet, omittedWindows := s.query.SetID != 0, s.listOmittedWindows()
 	for offset, encoded := range entries {
 		serial := s.serials.Start + mtc.Serial(offset)
-		if isForSet && !s.events.Sets.Contains(s.query.SetID, serial) {
+		isOmitted := slices.ContainsFunc(omittedWindows, func(window *sequencerapi.RenewalWindow) bool { return s.events.Sets.Applies(window, serial) })
+		if isOmitted || isForSet && !s.events.Sets.Contains(s.query.SetID, serial) {
 			continue
 		}
 		entry, err := mtc.ParseEntry(encoded)
@@ -124,6 +149,16 @@ func (s *certificateScan) readCertificates(log *logstore.Log) (*sequencerapi.Cer
 	return result, nil
 }
 
+// listOmittedWindows returns the windows that may cover one of the entries, if the query omits their certificates.
+func (s *certificateScan) listOmittedWindows() (windows []*sequencerapi.RenewalWindow) {
+	for index := range s.events.RenewalWindows {
+		if window := &s.events.RenewalWindows[index]; s.query.IsForReplacements && window.Start < s.serials.End && s.serials.Start < window.End {
+			windows = append(windows, window)
+		}
+	}
+	return windows
+}
+
 func (s *certificateScan) getState(serial mtc.Serial, notAfter time.Time, isInRevokedRange bool) sequencerapi.CertificateState {
 	_, isSingle := slices.BinarySearch(s.singles, serial)
 	switch {
@@ -140,10 +175,7 @@ func (s *certificateScan) matchesQuery(notBefore int64, names []string) bool {
 		return false
 	}
 	return len(s.query.Domains) == 0 || slices.ContainsFunc(names, func(name string) bool {
-		return slices.ContainsFunc(s.query.Domains, func(domain string) bool {
-			prefix, hasSuffix := strings.CutSuffix(name, domain)
-			return hasSuffix && (prefix == "" || strings.HasSuffix(prefix, "."))
-		})
+		return slices.ContainsFunc(s.query.Domains, func(domain string) bool { return sequencerapi.OverlapsDomain(name, domain) })
 	})
 }
 
@@ -160,13 +192,28 @@ func markRevokedRanges(serials mtc.SerialRange, ranges []sequencerapi.RevokedRan
 
 func (l *leader) handleGetRenewalSchedule(request *sequencerapi.RangeRequest, reply func(*sequencerapi.RenewalSchedule, error)) {
 	events := l.state.GetEvents()
+	var schedule *sequencerapi.RenewalSchedule
 	l.loop.Go(func() {
-		reply(summarizeRenewalWindows(events.RenewalWindows, &events.Sets, mtc.SerialRange(*request)), nil)
-	}, func() {})
+		schedule = summarizeRenewalWindows(events.RenewalWindows, &events.Sets, mtc.SerialRange(*request))
+	}, func() {
+		if !l.IsActive() {
+			reply(nil, l.newNotLeaderError())
+			return
+		}
+		now, err := l.readClock()
+		if schedule.SetAt == 0 {
+			if schedule.SetAt = now; schedule.ReplacementStart != 0 { // An earlier release has set the window, after its unexpired certificates were issued.
+				schedule.SetAt -= state.MaxLifetimeSeconds
+			}
+			schedule.FirstUnexpired = findFirstUnexpired(l.state, schedule.SetAt)
+		}
+		reply(schedule, err)
+	})
 }
 
 // summarizeRenewalWindows skips a window whose part of serials has only later windows. If such a later window starts too late
 // for a certificate, the earlier one applies, but is cut before that start. So no window in effect ends after LastWindowEnd.
+// It counts from the latest window that contains serials, or else from the latest that applies.
 func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, sets *logstore.SetIndex, serials mtc.SerialRange) *sequencerapi.RenewalSchedule {
 	var schedule sequencerapi.RenewalSchedule
 	var covered []mtc.SerialRange
@@ -178,7 +225,10 @@ func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, sets *logstor
 		if isCovered(part) || !sets.Overlaps(&window, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End}) {
 			continue
 		}
-		schedule.AddWindow(&window, window.Start < serials.Start || window.End > serials.End)
+		schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)
+		if schedule.ReplacementStart == 0 || window.SetID == 0 && part == serials {
+			schedule.CountFrom(&window)
+		}
 		if window.SetID == 0 { // An incident may not cover all of its range.
 			covered = state.MergeSerialRanges(append(covered, part))
 		}

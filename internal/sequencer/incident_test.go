@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -89,7 +90,7 @@ func TestIncidentStartsOnlyWithItsWholeSet(t *testing.T) {
 	// revoke-range waits for an incident only if the range has one of its members.
 	for index, expectedEnd := range []int64{200, 0, 200} {
 		schedule := testutil.Must(callLeader(cluster, sequencerapi.GetRenewalSchedule, &sequencerapi.RangeRequest{Start: orders[index].Serial, End: orders[index].Serial + 1}))
-		if schedule.LastWindowEnd != expectedEnd || schedule.IsComplete || schedule.HasWiderWindow != (expectedEnd != 0) {
+		if schedule.LastWindowEnd != expectedEnd || schedule.IsComplete {
 			t.Errorf("certificate %d has the schedule %+v, expected the end %d", index, schedule, expectedEnd)
 		}
 	}
@@ -106,9 +107,9 @@ func TestIncidentStartsOnlyWithItsWholeSet(t *testing.T) {
 func TestInvalidSetsAreRejected(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	order := shard.Issue(1)[0]
-	valid, uncertified := buildBlocks(order)[0], buildBlocks(order, &sequencertest.Order{Serial: order.Serial + 1})[0]
+	valid, unlogged := buildBlocks(order)[0], buildBlocks(order, &sequencertest.Order{Serial: order.Serial + 1})[0]
 	for description, sets := range map[string][]sequencerapi.RevokedSet{
-		"no set": nil, "an empty block": {{Serials: sequencerapi.SerialBlock{Start: valid.Start}}}, "an uncertified entry": {{Serials: valid}, {Serials: uncertified}},
+		"no set": nil, "an empty block": {{Serials: sequencerapi.SerialBlock{Start: valid.Start}}}, "an entry beyond the log": {{Serials: valid}, {Serials: unlogged}},
 		"a key compromise": {{Serials: valid, Reason: sequencerapi.ReasonKeyCompromise}},
 		"a later log":      {{Serials: sequencerapi.SerialBlock{Start: mtc.NewSerial(2, 0), Data: valid.Data}}},
 	} {
@@ -217,24 +218,22 @@ func TestReturnedReaderHasALostSetRepeated(t *testing.T) {
 	waitForCRLEntry(t, cluster, order)
 }
 
-// listMembers returns the members of the only incident.
+func newCounter(t *testing.T, service *sequenceradmin.Service, schedule *sequencerapi.RenewalSchedule) *sequenceradmin.ReplacementCounter {
+	return &sequenceradmin.ReplacementCounter{
+		Logs: testutil.Must(service.ListLogs(t.Context(), nil)).Logs, Schedule: *schedule, ListNames: service.ListNames, ListOtherCAs: service.DescribeOtherCAs,
+		ListOtherNames: service.ListOtherNames, ReportProgress: func(uint64, uint64) {}, ReportUncertainty: func(reason error) { t.Log(reason) },
+	}
+}
+
+// listMembers returns the members of the first incident.
 func listMembers(t *testing.T, cluster *sequencertest.Cluster) *sequenceradmin.MemberList {
 	incident := fetchIncidents(cluster)[0]
-	counter := sequenceradmin.ReplacementCounter{
-		ListNames: cluster.NewAdmin().ListNames, ReportProgress: func(uint64, uint64) {}, ReplacementStart: incident.Schedule.ReplacementStart,
-	}
-	for _, log := range testutil.Must(callLeader(cluster, sequencerapi.GetHead, &sequencerapi.HeadRequest{})).Logs {
-		counter.Logs = append(counter.Logs, sequenceradmin.LogSummary{Size: log.Size, ExpiredSize: log.ExpiredSize})
-	}
-	return testutil.Must(counter.ListMembers(t.Context(), &incident.Window))
+	return testutil.Must(newCounter(t, cluster.NewAdmin(), &incident.Schedule).ListMembers(t.Context(), &incident.Window))
 }
 
 func TestRevokedMemberKeepsItsReplacement(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
-	issueCertificate := func(name string) *sequencertest.Order {
-		shard.Identifiers = []acme.Identifier{{Type: acme.IdentifierDNS, Value: name}}
-		return shard.Issue(1)[0]
-	}
+	issueCertificate := func(name string) *sequencertest.Order { return issueForName(shard, name) }
 	checkCounts := func(step string, expected sequencerapi.IncidentCounts) {
 		t.Helper()
 		if counts := listMembers(t, cluster).Count(); counts != expected {
@@ -274,4 +273,71 @@ func TestExpiredCertificateOfAnotherServerStillNeedsAReplacement(t *testing.T) {
 	if counts := listMembers(t, cluster).Count(); counts != (sequencerapi.IncidentCounts{Uncertain: 1}) {
 		t.Errorf("the counts are %+v, expected one uncertain certificate", counts)
 	}
+}
+
+func issueForName(shard *sequencertest.Shard, name string) *sequencertest.Order {
+	shard.Identifiers = []acme.Identifier{{Type: acme.IdentifierDNS, Value: name}}
+	return shard.Issue(1)[0]
+}
+
+func TestLaterWindowChangesOnlyTheCountOfItsOwnCertificates(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	members := []*sequencertest.Order{issueForName(shard, "renewed.test"), issueForName(shard, "lagging.test"), issueForName(shard, "shared.test"), issueForName(shard, "shared.test")}
+	createIncident(cluster, "first", members...)
+	issueForName(shard, "renewed.test")
+	createIncident(cluster, "second", members[1], issueForName(shard, "shared.test"))
+	issueForName(shard, "shared.test") // One of the two servers has now renewed twice.
+	if counts, expected := listMembers(t, cluster).Count(), (sequencerapi.IncidentCounts{Replaced: 1, Unreplaced: 1, Uncertain: 2}); counts != expected {
+		t.Errorf("the counts are %+v, expected %+v", counts, expected)
+	}
+}
+
+func TestCertificateOfAnotherCANeedsAReplacement(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	otherCluster := sequencertest.Start(t, sequencertest.Options{})
+	issueForName(otherCluster.NewShard(0), "shared.test")
+	createIncident(cluster, "first", issueForName(shard, "shared.test"), issueForName(shard, "single.test"))
+	issueForName(shard, "shared.test")
+	issueForName(shard, "single.test")
+	incident, service := fetchIncidents(cluster)[0], cluster.NewAdmin()
+	checkCounts := func(description string, other sequenceradmin.OtherCA, expected sequencerapi.IncidentCounts) {
+		t.Helper()
+		service.GetOtherCAs = func() []sequenceradmin.OtherCA { return []sequenceradmin.OtherCA{other} }
+		if counts := testutil.Must(newCounter(t, service, &incident.Schedule).ListMembers(t.Context(), &incident.Window)).Count(); counts != expected {
+			t.Errorf("%s: the counts are %+v, expected %+v", description, counts, expected)
+		}
+	}
+	checkCounts("active", sequenceradmin.OtherCA{Index: 1, Sequencer: otherCluster.NewAdmin().Sequencer}, sequencerapi.IncidentCounts{Replaced: 1, Uncertain: 1})
+	checkCounts("failing", sequenceradmin.OtherCA{Index: 1, Sequencer: rpc.LocalCaller{Mux: rpc.NewMux()}}, sequencerapi.IncidentCounts{Uncertain: 2})
+	for age, expected := range map[time.Duration]sequencerapi.IncidentCounts{6 * day: {Uncertain: 2}, 8 * day: {Replaced: 2}} {
+		mux := rpc.NewMux()
+		shardapi.GetProgress.Handle(mux, func(_ *shardapi.ProgressRequest, reply func(*shardapi.Progress, error)) {
+			reply(&shardapi.Progress{LastNotBefore: cluster.Now().Add(-age).Unix()}, nil)
+		})
+		service.ListShards = func() []rpc.Caller { return []rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleSequencer}} }
+		checkCounts("retired after "+age.String(), sequenceradmin.OtherCA{Index: 1}, expected)
+	}
+}
+
+func TestRepeatedOrLateWindowDoesNotReplaceALaterOne(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	first := shard.Issue(2)[0].Serial
+	setWindow := func(serial mtc.Serial, end int64, number int) error {
+		_, err := callLeader(cluster, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{Start: serial, End: serial + 1, WindowEnd: end, Number: number})
+		return err
+	}
+	testutil.RequireNoError(t, errors.Join(setWindow(first, 100, 1), setWindow(first, 200, 2), setWindow(first, 100, 1), setWindow(first+1, 300, 1)))
+	requireErrorText(t, setWindow(first, 150, 2), "another command has set a window")
+	if window := waitForStatus(cluster, first, fetchNextEvent(cluster)).RenewalWindow; window.WindowEnd != 200 {
+		t.Errorf("the window is %+v, expected the end 200", window)
+	}
+}
+
+func TestWindowMustEndAfterTheLeadersTime(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	first := shard.Issue(1)[0].Serial
+	window := &sequenceradmin.RenewalWindow{Serials: mtc.SerialRange{Start: first, End: first + 1}, Start: cluster.Now(), End: cluster.Now().Add(12 * time.Hour)}
+	cluster.StepClock(2 * day)
+	_, err := cluster.NewAdmin().SetWindow(t.Context(), window)
+	requireErrorText(t, err, "before the time of the sequencer's leader")
 }

@@ -25,10 +25,7 @@ func TestReplacementsAreCountedByName(t *testing.T) {
 	serials := mtc.SerialRange{Start: issueCertificate("expiring.test")}
 	checkCounts := func(step string, expected sequenceradmin.ReplacementCounts) {
 		t.Helper()
-		counter := sequenceradmin.ReplacementCounter{ListNames: service.ListNames, ReportProgress: func(uint64, uint64) {}}
-		for _, log := range testutil.Must(sequencerapi.GetHead.Call(service.Sequencer, &sequencerapi.HeadRequest{}, sequencertest.Timeout)).Logs {
-			counter.Logs = append(counter.Logs, sequenceradmin.LogSummary{Size: log.Size, ExpiredSize: log.ExpiredSize})
-		}
+		counter := newCounter(t, service, testutil.Must(callLeader(cluster, sequencerapi.GetRenewalSchedule, new(sequencerapi.RangeRequest(serials)))))
 		if counts, err := counter.CountReplacements(t.Context(), serials); err != nil || counts != expected {
 			t.Errorf("%s: counts %+v with error %v, expected %+v", step, counts, err, expected)
 		}
@@ -59,6 +56,7 @@ func TestReplacementsAreCountedByName(t *testing.T) {
 func TestRenewalScheduleOmitsReplacedWindows(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	first, caller := shard.Issue(10)[0].Serial, cluster.NewAdmin().Sequencer
+	startTime := cluster.Now().Unix()
 	for _, window := range []struct {
 		start, end mtc.Serial
 		duration   time.Duration
@@ -67,15 +65,35 @@ func TestRenewalScheduleOmitsReplacedWindows(t *testing.T) {
 		testutil.Must(sequencerapi.SetRenewalWindow.Call(caller, request, sequencertest.Timeout))
 	}
 	for offsets, expected := range map[[2]mtc.Serial]sequencerapi.RenewalSchedule{
-		{0, 4}: {LastWindowEnd: 50, IsComplete: true}, {2, 3}: {LastWindowEnd: 20, IsComplete: true, HasWiderWindow: true},
-		{3, 5}: {LastWindowEnd: 100, IsComplete: true, HasWiderWindow: true}, {7, 9}: {LastWindowEnd: 100, HasWiderWindow: true}, {8, 10}: {},
+		{0, 4}: {LastWindowEnd: 50, IsComplete: true}, {2, 3}: {LastWindowEnd: 20, IsComplete: true},
+		{3, 5}: {LastWindowEnd: 100, IsComplete: true}, {7, 9}: {LastWindowEnd: 100}, {8, 10}: {},
 	} {
 		if expected.LastWindowEnd != 0 {
 			expected.ReplacementStart = first + 10
 		}
 		request := &sequencerapi.RangeRequest{Start: first + offsets[0], End: first + offsets[1]}
-		if schedule := testutil.Must(sequencerapi.GetRenewalSchedule.Call(caller, request, sequencertest.Timeout)); *schedule != expected {
+		schedule := testutil.Must(sequencerapi.GetRenewalSchedule.Call(caller, request, sequencertest.Timeout))
+		if expected.SetAt, expected.FirstUnexpired = schedule.SetAt, first; *schedule != expected || schedule.SetAt < startTime {
 			t.Errorf("the schedule of the offsets %d is %+v, expected %+v", offsets, *schedule, expected)
+		}
+	}
+}
+
+func TestRangeNeedsAReplacementForEachEarlierCertificateOfAName(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issueForName(shard, "outside.test")
+	revoked := issueForName(shard, "revoked.test")
+	issueForName(shard, "revoked.test")
+	serials := mtc.SerialRange{Start: revoked.Serial, End: issueForName(shard, "outside.test").Serial + 1}
+	testutil.Must(callLeader(cluster, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End, WindowEnd: 100}))
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial})
+	for _, expected := range []sequenceradmin.ReplacementCounts{{Total: 2, Uncertain: 2}, {Total: 2}} {
+		issueForName(shard, "outside.test")
+		issueForName(shard, "revoked.test")
+		testutil.Must(callLeader(cluster, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.Start + 1, WindowEnd: int64(200 + expected.Uncertain)}))
+		counter := newCounter(t, cluster.NewAdmin(), testutil.Must(callLeader(cluster, sequencerapi.GetRenewalSchedule, new(sequencerapi.RangeRequest(serials)))))
+		if counts, err := counter.CountReplacements(t.Context(), serials); err != nil || counts != expected {
+			t.Errorf("counts %+v with error %v, expected %+v", counts, err, expected)
 		}
 	}
 }

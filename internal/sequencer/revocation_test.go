@@ -206,6 +206,15 @@ func TestRevokedRangeReachesSnapshots(t *testing.T) {
 	}
 }
 
+// hasWindow reports whether actual is expected with the leader's time.
+func hasWindow(actual *sequencerapi.RenewalWindow, expected sequencerapi.RenewalWindow) bool {
+	if actual == nil || actual.SetAt == 0 {
+		return false
+	}
+	expected.SetAt, expected.FirstUnexpired = actual.SetAt, mtc.NewSerial(1, 0)
+	return *actual == expected
+}
+
 func TestLaterRenewalWindowApplies(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	orders := shard.Issue(3)
@@ -219,9 +228,9 @@ func TestLaterRenewalWindowApplies(t *testing.T) {
 	earlier.NextSerial, later.NextSerial = orders[2].Serial+1, orders[2].Serial+1
 	cluster.WaitUntil("the later window applies", func() bool {
 		window := waitForStatus(cluster, orders[1].Serial, 0).RenewalWindow
-		return window != nil && *window == later
+		return hasWindow(window, later)
 	})
-	if first, last := waitForStatus(cluster, orders[0].Serial, 0), waitForStatus(cluster, orders[2].Serial, 0); *first.RenewalWindow != earlier || last.RenewalWindow != nil {
+	if first, last := waitForStatus(cluster, orders[0].Serial, 0), waitForStatus(cluster, orders[2].Serial, 0); !hasWindow(first.RenewalWindow, earlier) || last.RenewalWindow != nil {
 		t.Errorf("windows %+v and %+v, expected the earlier one and none", first.RenewalWindow, last.RenewalWindow)
 	}
 	earlier.WindowEnd, later.ExplanationURL = earlier.WindowStart, "javascript:alert(1)"
@@ -242,7 +251,7 @@ func TestIgnoredRenewalWindowLeavesTheEarlierOne(t *testing.T) {
 	}
 	earlier.NextSerial = ignored.End
 	cluster.WaitUntil("the reader has both windows", func() bool { return waitForStatus(cluster, orders[1].Serial, 0).RenewalWindow != nil })
-	if window := waitForStatus(cluster, orders[0].Serial, 0).RenewalWindow; window == nil || *window != earlier {
+	if window := waitForStatus(cluster, orders[0].Serial, 0).RenewalWindow; !hasWindow(window, earlier) {
 		t.Errorf("the window is %+v, expected %+v", window, earlier)
 	}
 }

@@ -124,6 +124,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s), s.reads.respondWithIssuance)
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s), s.reads.respondToIssuanceSearch)
 	registerHandler(s, mux, shardapi.ListOrigins, synchronizeRead[shardapi.OriginsRequest](s), s.reads.respondWithOrigins)
+	registerHandler(s, mux, shardapi.GetProgress, synchronizeAccountRead[shardapi.ProgressRequest](s), respondWith(s.readProgress))
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.reads.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), s.reads.respondWithControl)
 	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, state.CommandClaimReplacement), respondWith(s.readReplacement))

@@ -37,7 +37,7 @@ type SetBlock struct {
 	Serials SerialBlock
 }
 
-// RevokedSet revokes certified certificates of one CRL partition.
+// RevokedSet revokes certificates of one CRL partition.
 type RevokedSet struct {
 	Serials SerialBlock
 	// NotAfter is the latest expiry of the certificates, in Unix seconds. It selects their CRL partition.

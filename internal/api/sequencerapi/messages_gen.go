@@ -1552,7 +1552,7 @@ func (z *CertificateQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.IssuedFrom)
 	o = msgp.AppendInt64(o, z.IssuedBefore)
 	o = msgp.AppendInt64(o, z.UnexpiredAt)
-	o = msgp.AppendBool(o, z.OmitsAbandoned)
+	o = msgp.AppendBool(o, z.IsForReplacements)
 	return
 }
 
@@ -1642,9 +1642,9 @@ func (z *CertificateQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.OmitsAbandoned, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsForReplacements, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OmitsAbandoned")
+			err = msgp.WrapError(err, "IsForReplacements")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3904,6 +3904,68 @@ func (z *LogHead) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LogSummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendUint64(o, z.ExpiredSize)
+	o = msgp.AppendUint64(o, z.LoggedSize)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiredSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LoggedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LoggedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LogSummary) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -3998,6 +4060,179 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NextLogRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+	for za0001 := range z.Logs {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Logs[za0001].Size)
+		o = msgp.AppendUint64(o, z.Logs[za0001].ExpiredSize)
+		o = msgp.AppendUint64(o, z.Logs[za0001].LoggedSize)
+	}
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendUint64(o, uint64(z.FirstUnexpired))
+	o = msgp.AppendInt(o, z.WindowCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs")
+			return
+		}
+		if cap(z.Logs) >= int(zb0002) {
+			z.Logs = (z.Logs)[:zb0002]
+		} else {
+			z.Logs = make([]LogSummary, zb0002)
+		}
+		for za0001 := range z.Logs {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logs", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Logs[za0001].Size, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs", za0001, "Size")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Logs[za0001].ExpiredSize, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs", za0001, "ExpiredSize")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Logs[za0001].LoggedSize, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs", za0001, "LoggedSize")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstUnexpired")
+				return
+			}
+			z.FirstUnexpired = mtc.Serial(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WindowCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WindowCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Overview) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Logs) * (29 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z OverviewRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.UnexpiredAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OverviewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.UnexpiredAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnexpiredAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OverviewRequest) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 
@@ -4253,12 +4488,13 @@ func (z RangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewalSchedule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.LastWindowEnd)
 	o = msgp.AppendBool(o, z.IsComplete)
 	o = msgp.AppendUint64(o, uint64(z.ReplacementStart))
-	o = msgp.AppendBool(o, z.HasWiderWindow)
+	o = msgp.AppendInt64(o, z.SetAt)
+	o = msgp.AppendUint64(o, uint64(z.FirstUnexpired))
 	return
 }
 
@@ -4299,10 +4535,22 @@ func (z *RenewalSchedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasWiderWindow, bts, err = msgp.ReadBoolBytes(bts)
+		z.SetAt, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasWiderWindow")
+			err = msgp.WrapError(err, "SetAt")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstUnexpired")
+				return
+			}
+			z.FirstUnexpired = mtc.Serial(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4321,15 +4569,15 @@ func (z *RenewalSchedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalSchedule) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
 	o = msgp.AppendInt64(o, z.WindowStart)
@@ -4341,6 +4589,7 @@ func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.SetSize)
 	o = msgp.AppendInt64(o, z.SetAt)
 	o = msgp.AppendUint64(o, uint64(z.FirstUnexpired))
+	o = msgp.AppendInt(o, z.Number)
 	return
 }
 
@@ -4457,6 +4706,14 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Number, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4471,7 +4728,7 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalWindow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

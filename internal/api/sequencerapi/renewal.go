@@ -3,13 +3,14 @@ package sequencerapi
 import (
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
 
-//msgp:vartuple RangeRequest CertificateQuery CertificateNames RenewalSchedule
+//msgp:vartuple RangeRequest CertificateQuery CertificateNames RenewalSchedule OverviewRequest Overview LogSummary
 
 // The queries that precede the revocation of a range.
 var (
@@ -17,7 +18,30 @@ var (
 	ListCertificateNames = rpc.NewMethod[CertificateQuery, CertificateNames](240, "sequencer.ListCertificateNames", rpc.RoleSequencer)
 	// GetRenewalSchedule summarizes the renewal windows that apply to a range. It is linearizable.
 	GetRenewalSchedule = rpc.NewMethod[RangeRequest, RenewalSchedule](241, "sequencer.GetRenewalSchedule", rpc.RoleSequencer)
+	// GetOverview returns what an operator's command decides by. It is linearizable, and a halted sequencer serves it too.
+	GetOverview = rpc.NewMethod[OverviewRequest, Overview](247, "sequencer.GetOverview", rpc.RoleSequencer)
 )
+
+// OverviewRequest has the Unix time for Overview.FirstUnexpired.
+type OverviewRequest struct{ UnexpiredAt int64 }
+
+// Overview describes the logs and the time of a CA.
+type Overview struct {
+	// Logs starts with log 1 and ends with the current log.
+	Logs []LogSummary `json:"logs"`
+	// Time is the leader's clock in Unix seconds, or 0 if that is not confirmed.
+	Time int64 `json:"time"`
+	// FirstUnexpired is a serial number below which every certificate had expired at OverviewRequest.UnexpiredAt.
+	FirstUnexpired mtc.Serial `json:"first_unexpired"`
+	WindowCount    int        `json:"window_count"`
+}
+
+// LogSummary has the sizes of a LogHead, and LoggedSize, which includes the entries that await certification.
+type LogSummary struct {
+	Size        uint64 `json:"size"`
+	ExpiredSize uint64 `json:"expired_size"`
+	LoggedSize  uint64 `json:"logged_size"`
+}
 
 const (
 	// WindowsPerPeriod is the ratio of a renewal period to the window of one certificate in it.
@@ -40,19 +64,30 @@ type RangeRequest struct {
 	Start, End mtc.Serial
 }
 
-// CertificateQuery selects the certified certificates in [Start, End) that match all of its other nonzero fields.
+// CertificateQuery selects the logged certificates in [Start, End), certified or not, that match all of its other nonzero fields.
 type CertificateQuery struct {
 	Start, End mtc.Serial
 	// SetID selects the members of a set. Expired and revoked ones are included.
 	SetID uint64
-	// Domains selects the certificates with one of these names, or with a name or wildcard name below one.
+	// Domains selects the certificates with a name that OverlapsDomain for one of them.
 	Domains []string
 	// IssuedFrom and IssuedBefore bound notBefore, in Unix seconds.
 	IssuedFrom, IssuedBefore int64
 	// UnexpiredAt, a Unix time, selects the certificates that had not expired then, even if they are expired or revoked now.
 	UnexpiredAt int64
-	// OmitsAbandoned omits the entries of a log's abandoned record, which a subscriber may or may not have received.
-	OmitsAbandoned bool
+	// IsForReplacements omits the entries that a subscriber may not have received, which are the uncertified and abandoned ones.
+	// It also omits those in a renewal window, because their own renewals would count a server twice.
+	IsForReplacements bool
+}
+
+// OverlapsDomain reports whether a certificate with name is valid for domain, or for a name below it.
+func OverlapsDomain(name, domain string) bool {
+	if labels, hasSuffix := strings.CutSuffix(name, domain); hasSuffix && (labels == "" || strings.HasSuffix(labels, ".")) {
+		return true
+	}
+	base, isWildcard := strings.CutPrefix(name, "*.")
+	_, parent, _ := strings.Cut(domain, ".")
+	return isWildcard && base == parent
 }
 
 // CertificateState says whether a certificate is valid. Expiry takes precedence over a revocation.
@@ -95,17 +130,16 @@ type RenewalSchedule struct {
 	LastWindowEnd int64
 	// IsComplete is true if every serial number has a window.
 	IsComplete bool
-	// ReplacementStart is the first serial number that those windows neither cover nor were set after, or 0 if there is none.
+	// The replacements are counted from one window. ReplacementStart is the first serial number that it neither covers nor was
+	// set after. SetAt and FirstUnexpired are as in RenewalWindow.
 	ReplacementStart mtc.Serial
-	// HasWiderWindow is true if one of those windows also covers serial numbers outside the range.
-	HasWiderWindow bool
+	SetAt            int64
+	FirstUnexpired   mtc.Serial
 }
 
-// AddWindow includes a window that applies. isWider says whether it may also cover other serial numbers.
-func (s *RenewalSchedule) AddWindow(window *RenewalWindow, isWider bool) {
-	s.LastWindowEnd = max(s.LastWindowEnd, window.WindowEnd)
-	s.ReplacementStart = max(s.ReplacementStart, window.End, window.NextSerial)
-	s.HasWiderWindow = s.HasWiderWindow || isWider
+// CountFrom selects the window from which the replacements are counted.
+func (s *RenewalSchedule) CountFrom(window *RenewalWindow) {
+	s.ReplacementStart, s.SetAt, s.FirstUnexpired = max(window.End, window.NextSerial), window.SetAt, window.FirstUnexpired
 }
 
 // ComputeRenewalLimit returns the Unix time at which a RenewalWindow is cut for a certificate, because the last sixth

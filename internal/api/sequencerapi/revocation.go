@@ -88,9 +88,13 @@ type RenewalWindow struct {
 	IncidentName string
 	SetID        uint64
 	SetSize      int
-	// For an incident, the leader sets SetAt to the Unix time, and FirstUnexpired to a serial number below which all had then expired.
+	// The leader sets SetAt to the Unix time, and FirstUnexpired to a serial number below which all had then expired.
+	// Both are 0 in the range windows of earlier releases.
 	SetAt          int64
 	FirstUnexpired mtc.Serial
+	// Number, unless it is 0, is the Overview.WindowCount that the command has read, plus 1. The window is rejected if another
+	// one has since been set for one of its certificates, so that a repeated or late request cannot replace that.
+	Number int
 }
 
 // CRLPartitionCount is the number of CRLs that together list every revoked certificate.

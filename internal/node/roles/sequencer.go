@@ -45,7 +45,7 @@ func (e *Environment) startSequencer() (*Role, error) {
 	})
 	operations := &sequenceradmin.Service{
 		Sequencer: e.Groups.GetOwnSequencer(), ListReaders: sequencerConfig.ListReaders,
-		ListShards: e.Groups.ListShards, CAIndex: e.Config.Member.CAIndex,
+		ListShards: e.Groups.ListShards, CAIndex: e.Config.Member.CAIndex, GetOtherCAs: e.listOtherCAs,
 		GetShardCount: func() int { return len(e.Live.Current().Cluster.Shards) },
 		LogNumber:     sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: e.Keys.Signer, Loop: e.Loop, Logger: e.Logger, ReaderStartTimeout: 5 * time.Second,
 	}
@@ -72,6 +72,19 @@ func (e *Environment) startSequencer() (*Role, error) {
 		return nil
 	}
 	return started, nil
+}
+
+func (e *Environment) listOtherCAs() (others []sequenceradmin.OtherCA) {
+	sequencers := e.Groups.GetSequencers().Others
+	for _, ca := range e.Live.Current().Cluster.ListCAs() {
+		if other := (sequenceradmin.OtherCA{Index: ca.Index, ID: ca.ID.TrustAnchorID}); ca.Index != e.Config.Member.CAIndex && ca.State != config.CAReserve {
+			if ca.Index < len(sequencers) {
+				other.Sequencer = sequencers[ca.Index]
+			}
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 func (e *Environment) buildSequencerConfig() (built sequencer.Config, err error) {

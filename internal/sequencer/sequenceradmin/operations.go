@@ -3,7 +3,9 @@
 package sequenceradmin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -84,6 +86,8 @@ type Service struct {
 	// ListShards returns a caller for the leader of each shard.
 	ListShards func() []rpc.Caller
 	CAIndex    int
+	// GetOtherCAs returns the cluster's other CAs, except the reserves.
+	GetOtherCAs func() []OtherCA
 	// The remaining fields serve PlanRecovery and Recover.
 	ListReaders func() []rpc.Caller
 	// ReaderStartTimeout is how long a reader that does not respond is asked again.
@@ -101,7 +105,10 @@ type Service struct {
 
 // Register adds the operations to server.
 func (s *Service) Register(server *admin.Server) {
-	ListLogs.HandleQuery(server, s.listLogs)
+	ListLogs.HandleQuery(server, s.ListLogs)
+	AwaitBacklogs.HandleQuery(server, s.awaitBacklogs)
+	ListOtherCAs.HandleQuery(server, s.DescribeOtherCAs)
+	ListOtherCertificateNames.HandleQuery(server, s.ListOtherNames)
 	ListCertificateNames.HandleQuery(server, s.ListNames)
 	GetRenewalSchedule.HandleQuery(server, s.getRenewalSchedule)
 	s.registerIncidents(server)
@@ -118,15 +125,27 @@ func (s *Service) Register(server *admin.Server) {
 	RevokeRange.Handle(server, func(_ context.Context, serials *mtc.SerialRange) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serials.Start, End: serials.End})
 	})
-	SetRenewalWindow.Handle(server, func(_ context.Context, window *RenewalWindow) (*admin.Empty, error) {
-		return forwardOperation(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
-			Start: window.Serials.Start, End: window.Serials.End,
-			WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
-			IncidentName: window.IncidentName, SetID: window.SetID, SetSize: window.SetSize,
-		})
-	})
+	SetRenewalWindow.Handle(server, s.SetWindow)
 	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber})
+	})
+}
+
+// SetWindow serves SetRenewalWindow.
+func (s *Service) SetWindow(ctx context.Context, window *RenewalWindow) (*admin.Empty, error) {
+	list, err := s.ListLogs(ctx, nil)
+	if err := cmp.Or(err, ctx.Err()); err != nil { // The operator may have run another command since interrupting this one.
+		return nil, err
+	}
+	if now, err := GetLeaderTime(list); err != nil {
+		return nil, err
+	} else if window.End.Before(now) {
+		return nil, fmt.Errorf("the window ends at %v, before the time of the sequencer's leader, %v", window.End.UTC(), now.UTC())
+	}
+	return forwardOperation(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
+		Start: window.Serials.Start, End: window.Serials.End,
+		WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
+		IncidentName: window.IncidentName, SetID: window.SetID, SetSize: window.SetSize, Number: list.WindowCount + 1,
 	})
 }
 

@@ -2,6 +2,7 @@ package sequenceradmin
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,16 +16,25 @@ const (
 	concurrentNamePages = 2
 )
 
-// ListPages divides the certified entries of serials that may be unexpired.
+// ListPages divides the logged entries of serials that may be unexpired.
 func ListPages(logs []LogSummary, serials mtc.SerialRange) (pages []mtc.SerialRange) {
 	for index, log := range logs {
 		logNumber := uint16(index + 1)
-		end := min(serials.End, mtc.NewSerial(logNumber, log.Size))
+		end := min(serials.End, mtc.NewSerial(logNumber, log.LoggedSize))
 		for start := max(serials.Start, mtc.NewSerial(logNumber, log.ExpiredSize)); start < end; start += namePageEntries {
 			pages = append(pages, mtc.SerialRange{Start: start, End: min(end, start+namePageEntries)})
 		}
 	}
 	return pages
+}
+
+// listPagesSince is ListPages for the entries in [firstUnexpired, end), even if they have expired since.
+func listPagesSince(logs []LogSummary, firstUnexpired, end mtc.Serial) []mtc.SerialRange {
+	wholeLogs := slices.Clone(logs)
+	for index := range wholeLogs {
+		wholeLogs[index].ExpiredSize = 0
+	}
+	return ListPages(wholeLogs, mtc.SerialRange{Start: firstUnexpired, End: end})
 }
 
 // NewPageProgress returns a function that takes each completed one of pages, and calls report.

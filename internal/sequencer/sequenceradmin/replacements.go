@@ -3,12 +3,14 @@ package sequenceradmin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -16,7 +18,7 @@ import (
 const (
 	// ListCertificateNames takes a range within one log, of at most namePageEntries.
 	ListCertificateNames admin.Operation[sequencerapi.CertificateQuery, sequencerapi.CertificateNames] = "list-certificate-names"
-	GetRenewalSchedule   admin.Operation[mtc.SerialRange, RenewalSchedule]                             = "get-renewal-schedule"
+	GetRenewalSchedule   admin.Operation[mtc.SerialRange, sequencerapi.RenewalSchedule]                = "get-renewal-schedule"
 )
 
 const (
@@ -30,31 +32,19 @@ const (
 	nameBucketCount = 1 << 16
 )
 
-// RenewalSchedule is described by sequencerapi.RenewalSchedule.
-type RenewalSchedule struct {
-	LastWindowEnd    time.Time  `json:"last_window_end,omitzero"`
-	IsComplete       bool       `json:"is_complete"`
-	ReplacementStart mtc.Serial `json:"replacement_start,omitzero"`
-	HasWiderWindow   bool       `json:"has_wider_window"`
-}
-
-func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange) (*RenewalSchedule, error) {
-	reply, err := sequencerapi.GetRenewalSchedule.Call(s.Sequencer, new(sequencerapi.RangeRequest(*serials)), callTimeout)
-	if err != nil {
-		return nil, err
-	}
-	schedule := &RenewalSchedule{IsComplete: reply.IsComplete, ReplacementStart: reply.ReplacementStart, HasWiderWindow: reply.HasWiderWindow}
-	if reply.LastWindowEnd != 0 {
-		schedule.LastWindowEnd = time.Unix(reply.LastWindowEnd, 0).UTC()
-	}
-	return schedule, nil
+func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange) (*sequencerapi.RenewalSchedule, error) {
+	return sequencerapi.GetRenewalSchedule.Call(s.Sequencer, new(sequencerapi.RangeRequest(*serials)), callTimeout)
 }
 
 // ListNames serves ListCertificateNames. Next is below query.End only if the range exceeds a page.
 func (s *Service) ListNames(ctx context.Context, query *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
+	return listNames(ctx, s.Sequencer, query)
+}
+
+func listNames(ctx context.Context, sequencer rpc.Caller, query *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
 	page, remaining := &sequencerapi.CertificateNames{Next: query.Start}, *query
 	for remaining.End = min(query.End, query.Start+namePageEntries); page.Next < remaining.End && ctx.Err() == nil; remaining.Start = page.Next {
-		part, err := sequencerapi.ListCertificateNames.Call(s.Sequencer, &remaining, callTimeout)
+		part, err := sequencerapi.ListCertificateNames.Call(sequencer, &remaining, callTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -64,12 +54,12 @@ func (s *Service) ListNames(ctx context.Context, query *sequencerapi.Certificate
 }
 
 // ReplacementCounts classifies the unexpired and unrevoked certificates of a range. A replacement is such a certificate
-// after the range, and not below ReplacementCounter.ReplacementStart.
+// after the range that is in no renewal window, and not below the schedule's ReplacementStart.
 type ReplacementCounts struct {
 	Total int
 	// Unreplaced certificates have a name that is in no replacement.
 	Unreplaced int
-	// Uncertain certificates share a name with others in the range, and that name has fewer replacements than certificates.
+	// Uncertain certificates have a name with fewer replacements than certificates that were unexpired, at any CA, when the window was set.
 	// They were renewed earlier, or belong to another server that has not renewed.
 	Uncertain int
 }
@@ -88,9 +78,13 @@ const (
 // in the operator's command and not on a node.
 type ReplacementCounter struct {
 	Logs []LogSummary
-	// ReplacementStart is that of the range's RenewalSchedule. An earlier certificate may be another server's, or be revoked next.
-	ReplacementStart mtc.Serial
-	ListNames        func(context.Context, *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error)
+	// Schedule is that of the range or incident.
+	Schedule       sequencerapi.RenewalSchedule
+	ListNames      func(context.Context, *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error)
+	ListOtherCAs   func(context.Context, *sequencerapi.OverviewRequest) (*OtherCAList, error)
+	ListOtherNames func(context.Context, *OtherCAQuery) (*sequencerapi.CertificateNames, error)
+	// ReportUncertainty is called with the reason if the certificates of another CA are unknown, so that none counts as replaced.
+	ReportUncertainty func(error)
 	// ReportProgress is called after each page, never concurrently.
 	ReportProgress func(readEntryCount, totalEntryCount uint64)
 }
@@ -100,7 +94,7 @@ type nameUse struct {
 	hash             uint64
 	certificateIndex uint32
 	// Only the first element with this hash has these counts, which saturate. earlierCount is that of all certificates
-	// that were unexpired when an incident's window was set.
+	// that were unexpired when the window was set.
 	replacementCount, earlierCount uint16
 }
 
@@ -120,15 +114,12 @@ func (c *ReplacementCounter) CountReplacements(ctx context.Context, serials mtc.
 func (c *ReplacementCounter) compareNames(ctx context.Context, window *sequencerapi.RenewalWindow,
 	visit func(names *sequencerapi.CertificateNames, firstIndex uint32),
 ) ([]ReplacementState, error) {
-	serials, setID := mtc.SerialRange{Start: window.Start, End: window.End}, window.SetID
-	pages, laterPages := ListPages(c.Logs, serials), ListPages(c.Logs, mtc.SerialRange{Start: max(serials.End, c.ReplacementStart), End: ^mtc.Serial(0)})
+	replacementStart := max(window.End, c.Schedule.ReplacementStart)
+	pages := ListPages(c.Logs, mtc.SerialRange{Start: window.Start, End: window.End})
+	laterPages := ListPages(c.Logs, mtc.SerialRange{Start: replacementStart, End: ^mtc.Serial(0)})
 	var earlierPages []mtc.SerialRange
-	if setID != 0 && len(laterPages) > 0 {
-		wholeLogs := slices.Clone(c.Logs)
-		for index := range wholeLogs {
-			wholeLogs[index].ExpiredSize = 0
-		}
-		earlierPages = ListPages(wholeLogs, mtc.SerialRange{Start: window.FirstUnexpired, End: max(serials.End, c.ReplacementStart)})
+	if len(laterPages) > 0 {
+		earlierPages = listPagesSince(c.Logs, c.Schedule.FirstUnexpired, replacementStart)
 	}
 	progress := NewPageProgress(c.ReportProgress, slices.Concat(pages, laterPages, earlierPages))
 	visitNames := func(pages []mtc.SerialRange, query sequencerapi.CertificateQuery, visit func(*sequencerapi.CertificateNames)) error {
@@ -139,7 +130,7 @@ func (c *ReplacementCounter) compareNames(ctx context.Context, window *sequencer
 		}, visit)
 	}
 	var index nameIndex
-	err := visitNames(pages, sequencerapi.CertificateQuery{SetID: setID}, func(names *sequencerapi.CertificateNames) {
+	err := visitNames(pages, sequencerapi.CertificateQuery{SetID: window.SetID}, func(names *sequencerapi.CertificateNames) {
 		visit(names, index.certificateCount)
 		index.addCertificates(names)
 	})
@@ -149,13 +140,40 @@ func (c *ReplacementCounter) compareNames(ctx context.Context, window *sequencer
 	for _, uses := range &index.buckets {
 		slices.SortFunc(uses, func(a, b nameUse) int { return cmp.Compare(a.hash, b.hash) })
 	}
-	if err := visitNames(laterPages, sequencerapi.CertificateQuery{OmitsAbandoned: true}, index.addReplacements); err != nil {
+	if err := visitNames(laterPages, sequencerapi.CertificateQuery{IsForReplacements: true}, index.addReplacements); err != nil {
 		return nil, err
 	}
-	if err := visitNames(earlierPages, sequencerapi.CertificateQuery{UnexpiredAt: window.SetAt}, index.addEarlier); err != nil {
+	if err := visitNames(earlierPages, sequencerapi.CertificateQuery{UnexpiredAt: c.Schedule.SetAt}, index.addEarlier); err != nil {
 		return nil, err
 	}
-	return index.classifyCertificates(), nil
+	bestState := Replaced
+	if len(laterPages) > 0 {
+		if err := c.visitOtherCAs(ctx, index.addEarlier); ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if err != nil {
+			bestState = Uncertain
+			c.ReportUncertainty(fmt.Errorf("no certificate counts as replaced, because a replacement may be the renewal of another CA's certificate: %w", err))
+		}
+	}
+	return index.classifyCertificates(bestState), nil
+}
+
+// visitOtherCAs visits the certificates of the other CAs that had not expired when the window was set. Their renewals may come to this CA.
+func (c *ReplacementCounter) visitOtherCAs(ctx context.Context, visit func(*sequencerapi.CertificateNames)) error {
+	others, err := c.ListOtherCAs(ctx, &sequencerapi.OverviewRequest{UnexpiredAt: c.Schedule.SetAt})
+	if err != nil {
+		return err
+	}
+	for caIndex, list := range others.Logs {
+		pages := listPagesSince(list.Logs, list.FirstUnexpired, ^mtc.Serial(0))
+		err := VisitPages(ctx, pages, NewPageProgress(c.ReportProgress, pages), func(ctx context.Context, page mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
+			return c.ListOtherNames(ctx, &OtherCAQuery{caIndex, sequencerapi.CertificateQuery{Start: page.Start, End: page.End, UnexpiredAt: c.Schedule.SetAt}})
+		}, visit)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // nameIndex contains the names of the certificates in a range. Each bucket must be sorted by hash after the last addCertificates.
@@ -205,7 +223,7 @@ func (x *nameIndex) addEarlier(names *sequencerapi.CertificateNames) {
 	}
 }
 
-func (x *nameIndex) classifyCertificates() []ReplacementState {
+func (x *nameIndex) classifyCertificates(bestState ReplacementState) []ReplacementState {
 	states := make([]ReplacementState, x.certificateCount)
 	for _, uses := range &x.buckets {
 		for len(uses) > 0 {
@@ -213,7 +231,7 @@ func (x *nameIndex) classifyCertificates() []ReplacementState {
 			for useCount < len(uses) && uses[useCount].hash == uses[0].hash {
 				useCount++
 			}
-			state := Replaced
+			state := bestState
 			if replacementCount := int(uses[0].replacementCount); replacementCount == 0 {
 				state = Unreplaced
 			} else if replacementCount < max(useCount, int(uses[0].earlierCount)) || uses[0].earlierCount == math.MaxUint16 {

@@ -12,7 +12,10 @@ import (
 func checkSyntheticCount(t testing.TB, siteCount uint64) {
 	var lastReadCount, lastTotalCount uint64
 	counter := ReplacementCounter{
-		Logs: []LogSummary{{Size: siteCount + siteCount/2}},
+		Logs: []LogSummary{{LoggedSize: siteCount + siteCount/2}},
+		ListOtherCAs: func(context.Context, *sequencerapi.OverviewRequest) (*OtherCAList, error) {
+			return new(OtherCAList), nil
+		},
 		ListNames: func(_ context.Context, serials *sequencerapi.CertificateQuery) (*sequencerapi.CertificateNames, error) {
 			names := &sequencerapi.CertificateNames{Next: serials.End}
 			for index := serials.Start.Index(); index < serials.End.Index(); index++ {
@@ -27,7 +30,7 @@ func checkSyntheticCount(t testing.TB, siteCount uint64) {
 	if expected := (ReplacementCounts{Total: int(siteCount), Unreplaced: int(siteCount / 2)}); err != nil || counts != expected {
 		t.Errorf("counts %+v with error %v, expected %+v", counts, err, expected)
 	}
-	if size := counter.Logs[0].Size; lastReadCount != size || lastTotalCount != size {
+	if size := counter.Logs[0].LoggedSize + siteCount; lastReadCount != size || lastTotalCount != size {
 		t.Errorf("the last progress is %d of %d, expected %d", lastReadCount, lastTotalCount, size)
 	}
 }

@@ -383,6 +383,7 @@ func (c *Cluster) NewAdmin() *sequenceradmin.Service {
 	service := &sequenceradmin.Service{
 		Sequencer:     c.Dial(rpc.RoleSequencer, c.Replicas...),
 		ListReaders:   func() []rpc.Caller { return c.client.dial(rpc.RoleSequencer, c.Readers) },
+		GetOtherCAs:   func() []sequenceradmin.OtherCA { return nil },
 		GetShardCount: func() int { return 1 },
 		MaxLogNumber:  mtc.DefaultMaxLogNumber, CASigner: c.CA, Loop: c.client.process.Load(), Logger: slog.New(slog.DiscardHandler),
 	}

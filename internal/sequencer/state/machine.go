@@ -222,7 +222,7 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 	case c.MergedRange != nil:
 		return revoker{m}.applyRevokedRange(batch, *c.MergedRange, true, c.Time)
 	case c.RenewalWindow != nil:
-		return nil, revoker{m}.applyRenewalWindow(batch, c.RenewalWindow)
+		return revoker{m}.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.SetBlock != nil:
 		return nil, revoker{m}.applySetBlock(batch, c.SetBlock)
 	case len(c.RevokedSets) > 0:

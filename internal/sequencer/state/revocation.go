@@ -85,16 +85,26 @@ func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Rev
 	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})
 }
 
-func (m revoker) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
-	if windows := m.events.RenewalWindows; len(windows) > 0 {
-		last := windows[len(windows)-1]
-		// The leader's fields may differ in a retry of the request.
-		last.NextSerial, last.SetAt, last.FirstUnexpired = window.NextSerial, window.SetAt, window.FirstUnexpired
-		if last == *window {
-			return nil
-		}
+func (m revoker) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) (any, error) {
+	isRepeated := func(stored sequencerapi.RenewalWindow) bool { // These fields may differ in a retry of the request or command.
+		stored.NextSerial, stored.SetAt, stored.FirstUnexpired, stored.Number = window.NextSerial, window.SetAt, window.FirstUnexpired, window.Number
+		return stored == *window
 	}
-	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: window})
+	conflicts := func(stored sequencerapi.RenewalWindow) bool {
+		return stored.SetID != 0 && stored.IncidentName == window.IncidentName || m.events.Sets.Overlaps(&stored, window)
+	}
+	windows := m.events.RenewalWindows
+	var unseen []sequencerapi.RenewalWindow
+	if window.Number > 0 {
+		unseen = windows[min(window.Number-1, len(windows)):]
+	}
+	switch {
+	case len(windows) > 0 && isRepeated(windows[len(windows)-1]), slices.ContainsFunc(unseen, isRepeated):
+		return nil, nil
+	case slices.ContainsFunc(unseen, conflicts):
+		return newRejection(rpc.ErrRejected, "nothing was changed: another command has set a window for these certificates meanwhile"), nil
+	}
+	return nil, m.addEvent(batch, sequencerapi.Event{RenewalWindow: window})
 }
 
 // applyCRL numbers a set of CRLs. The number is at least the time in milliseconds, so that it also
