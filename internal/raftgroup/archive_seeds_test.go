@@ -31,6 +31,9 @@ func TestArchiveSeeds(t *testing.T) {
 			for range 4 {
 				[]func(){m.runRollbacks, m.runRollbacks, m.runArchiveFaults, m.runArchiveFaults, m.runRecovery}[m.Random.IntN(5)]()
 			}
+			if m.SampleChance(0.5) {
+				m.runResumedCopies()
+			}
 			m.checkArchiveHasEverything()
 		})
 	}

@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// The leader suspends the archive once it has failed for suspensionTicks. A paused leader counts no ticks.
-	// An order may wait that long twice, for its shard and for the sequencer, and must be delayed by at most 4 s.
-	suspensionTicks = 18
-	// A suspension ends only after a call that took less than half as long, so a slow store stays suspended.
-	resumptionTicks = suspensionTicks / 2
 	// archivePollTicks paces the checks of an idle group, so that it has suspended a failed archive before it needs it.
 	archivePollTicks = 5
 	// A failed call is repeated after archiveRetryTicks, or after suspendedRetryTicks when no entry waits for it.
@@ -58,6 +53,8 @@ type archiver struct {
 
 	phase archiverPhase
 	head  walarchive.Head
+	// listedHead is the result of phaseLocating.
+	listedHead walarchive.Head
 	// requiredIndex must be committed before the phase proceeds.
 	requiredIndex uint64
 	// generation is that of the next append, which starts at nextIndex.
@@ -72,6 +69,9 @@ type archiver struct {
 	isCalling bool
 	// callTicks is the age of the current or last call, waitTicks the time until the next may start, and ageTicks that of the term.
 	callTicks, waitTicks, ageTicks int
+	// callStartTime is monotonic, and callPauseCount is writerFence.pauseCount, at the start of that call.
+	callStartTime  time.Duration
+	callPauseCount int
 	// callCount numbers the calls, and confirmedCall is the last that found the head unchanged by others.
 	callCount, confirmedCall uint64
 	// awaitedCall is the confirmedCall that the waiting reads need.
@@ -94,15 +94,20 @@ type archiverPhase int
 
 const (
 	phaseLocating archiverPhase = iota
+	phaseReading
 	phaseConfirming
 	phaseAppending
 )
 
 // archiveHealth is what a session knows about the archive in any role.
 type archiveHealth struct {
-	// failedTicks is the time that calls have been pending or failing since the last success.
+	// failedTicks is the time that calls have been pending or failing since the last append or check that succeeded.
 	failedTicks int
 	lastError   error
+	// excessLatency sums by how much recent calls exceeded maxArchiveLatency. isSlow is set from its maximum until it is 0.
+	excessLatency time.Duration
+	isSlow        bool
+	slowLatency   time.Duration // of the last call that exceeded it
 	// cause is why the current suspension began, or the last error since.
 	cause string
 	// lastCause is that of the last suspension that has ended, which may have been too short for a status to show it.
@@ -124,6 +129,9 @@ func (s *session) startArchiver() {
 	a := &archiver{session: s, firstIndex: last + 1}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.record, _ = s.projectArchiveRecord(last)
+	if s.election.hasHadLeader { // Failures without a leader may be those of a partition that has just ended.
+		s.archiveHealth.failedTicks, s.archiveHealth.excessLatency, s.archiveHealth.isSlow = 0, 0, false
+	}
 	s.archiver = a
 }
 
@@ -140,7 +148,6 @@ func (a *archiver) countTick() {
 	a.waitTicks--
 	a.callTicks++
 	a.snapshots.waitTicks--
-	// While a head awaits its comparison, it is the group that is slow. That head may be ahead of the log.
 	if a.phase != phaseConfirming && a.objection == "" && (a.isCalling || health.lastError != nil) {
 		health.failedTicks++
 	}
@@ -149,25 +156,28 @@ func (a *archiver) countTick() {
 // advance runs after every event of a leader.
 func (a *archiver) advance() {
 	s := a.session
-	health := &s.archiveHealth
 	if s.hardState.Override > s.applied.Override {
 		a.proposeOverride()
 	}
-	hasFailed := health.failedTicks >= suspensionTicks && a.phase != phaseConfirming && a.objection == ""
-	if a.record.IsActive && (hasFailed || s.config.Archive == nil) && a.proposeMark(wal.EntrySuspend, wal.GenerationStart{}) {
-		s.config.Logger.Warn("continuing without the archive", "error", health.lastError)
-	}
+	a.suspendIfNeeded()
 	if commitIndex := s.getCommitIndex(); s.config.Archive != nil && !a.isCalling && a.waitTicks <= 0 && commitIndex >= a.requiredIndex {
 		switch {
 		case a.phase == phaseLocating:
-			a.locateHead()
+			a.listHead()
+		case a.phase == phaseReading:
+			a.readHead()
 		case a.phase == phaseConfirming:
 			a.examineHead()
 		case commitIndex >= a.nextIndex:
 			a.appendToArchive(commitIndex)
+		case (s.archiveHealth.isSlow || a.head.IsSuspended && a.record.IsActive) && s.tail.last.Index < a.nextIndex && a.proposeEmptyEntry():
+			// Only an append announces a suspension, withdraws that, or shows that it may end.
 		case a.awaitedCall > a.confirmedCall || a.callTicks >= archivePollTicks:
 			head := a.head
-			a.callArchive(func(ctx context.Context) error { return s.config.Archive.CheckHead(ctx, head) }, a.confirmHead)
+			a.callArchive(func(ctx context.Context) error { return s.config.Archive.CheckHead(ctx, head) }, func() {
+				s.archiveHealth.recordLatency(a.getCallLatency(), false)
+				a.confirmHead()
+			})
 		}
 	}
 	if a.ctx.Err() == nil {
@@ -199,11 +209,14 @@ func (s *session) runArchiveCall(parent context.Context, timeout time.Duration, 
 // callArchive calls succeed only if call does and the archiver has not been reset meanwhile.
 func (a *archiver) callArchive(call func(context.Context) error, succeed func()) {
 	s := a.session
-	a.isCalling, a.callTicks = true, 0
+	a.isCalling, a.callTicks, a.callStartTime, a.callPauseCount = true, 0, s.config.Loop.Monotonic(), s.writerFence.pauseCount
 	a.callCount++
 	phase, requiredIndex := a.phase, a.requiredIndex
 	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
 		a.isCalling = false
+		if phase == phaseAppending {
+			s.writerFence.observeError(err)
+		}
 		switch {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrCorrupt):
@@ -217,9 +230,15 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 			}
 			a.recordArchiveError(err)
 		default:
+			s.archiveHealth.failedTicks = max(s.archiveHealth.failedTicks-a.callTicks, 0)
 			succeed()
 		}
 	})
+}
+
+// getCallLatency returns the duration of the last call. The ticks bound it, so that a replica that was starved of CPU does not blame the archive.
+func (a *archiver) getCallLatency() time.Duration {
+	return min(a.session.config.Loop.Monotonic()-a.callStartTime, time.Duration(a.callTicks+1)*tickInterval)
 }
 
 func (a *archiver) recordArchiveError(err error) {
@@ -227,9 +246,12 @@ func (a *archiver) recordArchiveError(err error) {
 	if health.lastError == nil {
 		a.session.config.Logger.Warn("a call to the archive failed", "error", err)
 	}
-	health.isReachable = a.phase != phaseLocating
+	health.isReachable = a.phase == phaseAppending
 	a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
-	if !a.record.IsActive {
+	if errors.Is(err, walarchive.ErrForeign) {
+		a.session.writerFence.observeOwnHead(a.callPauseCount) // No copy of the group can use this store either.
+	}
+	if !a.record.IsActive && a.mayBypassArchive() {
 		a.waitTicks = suspendedRetryTicks
 	}
 	if errors.Is(err, walarchive.ErrHeadChanged) && health.lastError == nil {
@@ -238,21 +260,40 @@ func (a *archiver) recordArchiveError(err error) {
 	health.lastError, health.cause = err, err.Error()
 }
 
-func (a *archiver) locateHead() {
+func (a *archiver) listHead() {
 	s := a.session
-	var head walarchive.Head
+	var listed walarchive.Head
 	a.callArchive(func(ctx context.Context) (err error) {
-		head, err = s.config.Archive.FindHead(ctx)
+		listed, err = s.config.Archive.ListHead(ctx)
+		return err
+	}, func() {
+		// The store responds, and may have another writer's head. Each head delays a suspension once.
+		if !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
+			s.writerFence.waitTicks = comparisonTicks
+		}
+		a.phase, a.listedHead = phaseReading, listed
+	})
+}
+
+func (a *archiver) readHead() {
+	s := a.session
+	head, listPauseCount := a.listedHead, a.callPauseCount
+	a.callArchive(func(ctx context.Context) (err error) {
+		head, err = s.config.Archive.ReadHead(ctx, head)
 		return err
 	}, func() {
 		s.archiveHealth.isReachable = true
 		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
-		if s.proposals.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{}) {
-			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.tail.last.Index
+		if a.proposeEmptyEntry() {
+			a.phase, a.head, a.requiredIndex, a.callPauseCount = phaseConfirming, head, s.tail.last.Index, listPauseCount
 		} else {
-			a.waitTicks = archiveRetryTicks
+			a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
 		}
 	})
+}
+
+func (a *archiver) proposeEmptyEntry() (accepted bool) {
+	return a.session.proposals.proposeEntry(wal.StartEntry(nil, wal.EntryEmpty), &pendingEntry{})
 }
 
 // examineHead continues the archive's generation, starts another, or gives way to an archive that has more than the log.
@@ -261,6 +302,7 @@ func (a *archiver) examineHead() {
 	s := a.session
 	head, relation, corruption := a.head, s.relateEntry(a.head.Last), a.snapshots.corruption
 	a.objection, a.snapshots = "", snapshotUploader{isCalling: a.snapshots.isCalling}
+	s.writerFence.observeOwnHead(a.callPauseCount) // Unless yieldToArchive says otherwise.
 	switch {
 	case head.Generation == 0:
 		a.startGeneration("the archive is empty", false)
@@ -285,6 +327,7 @@ func (a *archiver) examineHead() {
 // yieldToArchive replays an archive that has entries which the log is missing. If that has just failed, the leader waits for an operator.
 func (a *archiver) yieldToArchive(head walarchive.Head) {
 	s := a.session
+	s.writerFence.isFenced = true
 	if problem := s.replay.findReplayProblem(head); problem != "" {
 		a.phase, a.waitTicks, a.objection = phaseLocating, replayIntervalTicks, problem+", so "+OverrideAdvice
 		return
@@ -342,24 +385,25 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 	}
 	last, _ := s.log.GetEntryID(previous.Index + uint64(len(entries)))
 	record, _ := s.projectArchiveRecord(last.Index)
-	batch := walarchive.Batch{Previous: previous, Last: last, IsSuspended: !record.IsActive}
+	batch := walarchive.Batch{Previous: previous, Last: last, IsSuspended: !record.IsActive || !a.record.IsActive || s.archiveHealth.isSlow}
 	if a.generation == a.head.Generation {
 		batch.Previous = a.head.Last // Either checksum may be unknown.
 	}
 	for _, entry := range entries {
 		batch.Entries = append(batch.Entries, walarchive.Entry{Term: entry.GetTerm(), Data: entry.GetData()})
 	}
-	head, generation, startTime := a.head, a.generation, s.config.Loop.Monotonic()
+	head, generation := a.head, a.generation
 	a.callArchive(func(ctx context.Context) (err error) {
 		head, err = s.config.Archive.Append(ctx, head, generation, batch)
 		return err
 	}, func() {
-		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - startTime).Seconds())
+		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - a.callStartTime).Seconds())
 		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
+		s.archiveHealth.recordLatency(a.getCallLatency(), true)
 		if last.Index == commitIndex {
 			a.confirmHead()
 		} else {
-			s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
+			a.recordOwnHead()
 		}
 	})
 }
@@ -370,18 +414,30 @@ func (a *archiver) requestConfirmation() (callNumber uint64) {
 	return a.awaitedCall
 }
 
+// recordOwnHead follows a successful call that was conditional on the head.
+func (a *archiver) recordOwnHead() {
+	s := a.session
+	s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
+	s.writerFence.observeOwnHead(a.callPauseCount)
+}
+
 // confirmHead follows a call that left the archive with all entries that were committed at its start, and with no others.
 func (a *archiver) confirmHead() {
 	s := a.session
-	s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
+	a.recordOwnHead()
 	a.confirmedCall = a.callCount
-	if !a.record.IsActive && a.callTicks < resumptionTicks && a.snapshots.isCurrent(a.record.Generation) &&
+	if !a.record.IsActive && !s.archiveHealth.isSlow && a.getCallLatency() <= maxArchiveLatency && a.snapshots.isCurrent(a.record.Generation) &&
 		a.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
 		s.archiveHealth.lastCause = cmp.Or(a.generationCause, s.archiveHealth.cause)
 		s.archiveHealth.cause, a.generationCause = "", ""
 	}
 	s.proposals.completeReads()
+}
+
+// isReadConfirmed reports whether the archive permits a read that awaits the call callNumber.
+func (a *archiver) isReadConfirmed(callNumber uint64) bool {
+	return callNumber <= a.confirmedCall || !a.session.applied.Archive.IsActive && a.mayBypassArchive()
 }
 
 // isArchiveAwaited reports whether the leader should not serve yet. The first leader of a history gives the archive as long as
@@ -401,9 +457,13 @@ func (a *archiver) getStatus() ArchiveStatus {
 		status.Problem = "no archive is configured"
 	case a.objection != "":
 		status.Problem = a.objection
-	case s.applied.Archive.IsActive && a.record.IsActive:
+	case health.failedTicks >= suspensionTicks && !a.mayBypassArchive():
+		status.Problem = "a copy of the group may have changed the archive, so the leader waits for it: " + cmp.Or(health.cause, "no response")
+	case health.isSlow && (health.lastError == nil || health.isReachable):
+		status.Problem = health.describeLatency()
+	case s.applied.Archive.IsActive && a.record.IsActive && !a.head.IsSuspended:
 		status.IsComplete = true
-	case health.lastError == nil && health.failedTicks >= resumptionTicks:
+	case health.lastError == nil && health.failedTicks >= suspensionTicks:
 		status.Problem = "the archive does not respond"
 	case health.cause != "":
 		status.Problem = health.cause

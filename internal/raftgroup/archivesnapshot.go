@@ -89,6 +89,9 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed f
 
 func (a *archiver) reportArchiveCorruption(corruption error) {
 	a.phase, a.waitTicks, a.snapshots.corruption = phaseLocating, archiveRetryTicks, corruption
+	if a.record.IsActive {
+		a.waitTicks = 0 // The archive counts as complete until the next generation starts, and another leader would not know better.
+	}
 }
 
 func (a *archiver) locateSnapshot() {

@@ -43,6 +43,8 @@ type election struct {
 	// an election ends even if disks are slower than electionTicks.
 	leaderlessTerms  int
 	isCampaignQueued bool
+	// hasHadLeader means that the session has known a leader for at least a tick.
+	hasHadLeader bool
 }
 
 func (e *election) resetTimer(tickCount int) {
@@ -51,6 +53,7 @@ func (e *election) resetTimer(tickCount int) {
 
 func (e *election) tick() {
 	s := e.session
+	e.hasHadLeader = e.hasHadLeader || s.leaderID != raft.None
 	if s.leaderTerm != 0 {
 		s.node.Tick()
 		s.spares.countTick()

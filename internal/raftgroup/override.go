@@ -123,6 +123,7 @@ func (a *archiver) proposeOverride() {
 		return
 	}
 	a.phase, a.requiredIndex, a.waitTicks, a.objection = phaseLocating, s.tail.last.Index, 0, ""
+	s.writerFence.observeOwnHead(s.writerFence.pauseCount) // The operator has stopped all copies.
 	if s.proposals.proposeEntry(binary.AppendUvarint(wal.StartEntry(nil, wal.EntryOverride), s.hardState.Override), &pendingEntry{}) {
 		s.proposals.proposedOverride = s.hardState.Override
 	}

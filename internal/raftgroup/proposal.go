@@ -192,7 +192,7 @@ func (queue *proposalQueue) confirmReads(states []raft.ReadState) {
 func (queue *proposalQueue) completeReads() {
 	s := queue.session
 	for len(queue.confirmedReads) > 0 && queue.confirmedReads[0].index <= s.applied.Position.Index &&
-		(!s.applied.Archive.IsActive || queue.confirmedReads[0].archiveCall <= s.archiver.confirmedCall) {
+		s.archiver.isReadConfirmed(queue.confirmedReads[0].archiveCall) {
 		queue.completeRequests(popPending(&queue.confirmedReads), nil)
 	}
 }

@@ -17,7 +17,8 @@ import (
 // An entry is released once it is committed and either
 //
 //   - the archive has it, or
-//   - a committed wal.EntrySuspend or wal.EntryGeneration precedes or follows it, with no wal.EntryResume in between.
+//   - a committed wal.EntrySuspend or wal.EntryGeneration precedes or follows it, with no wal.EntryResume in between,
+//     and the leader has no sign of another writer; see writerFence.
 //
 // The leader decides that, and tells each follower the identity of its last released entry.
 type releaser struct {
@@ -80,7 +81,11 @@ func (r *releaser) hasReleasedBacklog() bool { return r.index > r.session.applie
 func (a *archiver) releaseEntries() {
 	s := a.session
 	_, suspendedIndex := s.projectArchiveRecord(s.getCommitIndex())
+	if suspendedIndex > s.release.index && !a.mayBypassArchive() {
+		suspendedIndex = 0
+	}
 	s.release.releaseUpTo(max(suspendedIndex, a.archivedIndex))
+	s.proposals.completeReads()
 }
 
 func (r *releaser) releaseUpTo(index uint64) {

@@ -235,6 +235,8 @@ func (p *replayer) continueReplay(run *replayRun) {
 	switch head, applied := run.head, s.applied.Position; {
 	case p.hasArchiveHead(head):
 		p.finishReplay(run, nil)
+	case head.IsSuspended && !s.restart.overridden:
+		p.finishReplay(run, errArchiveSuspended)
 	case applied.Index >= p.getLastReplayedIndex():
 		p.finishReplay(run, errEntriesDiscarded)
 	case !head.IsCorrupt && run.generation == head.Generation && s.relateEntry(head.Last) == relationConflicting:
@@ -258,7 +260,7 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 	case err == nil:
 		s.config.Logger.Info("the replica has all entries of the archive", "last", s.tail.last)
 		p.recordReplayResult(run.head, "")
-	case errors.Is(err, walarchive.ErrCorrupt) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded):
+	case errors.Is(err, walarchive.ErrCorrupt) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded) || errors.Is(err, errArchiveSuspended):
 		s.config.Logger.Error("replaying the archive failed", "error", err)
 		p.recordReplayResult(run.head, replayProblemPrefix+err.Error())
 	default:
@@ -337,7 +339,7 @@ func (p *replayer) replayLog(run *replayRun) {
 			}
 			header, _ := wal.SplitEntry(archived.Data)
 			id = wal.EntryID{Term: archived.Term, Index: id.Index + 1, Checksum: header.ChainChecksum(id.Checksum)}
-			if id.Index > applied.Index && id.Index <= p.getLastReplayedIndex() {
+			if id.Index > applied.Index && id.Index <= p.getLastReplayedIndex() && !p.isBeyondHead(run, id.Index) {
 				entries = append(entries, wal.MakeEntry(wal.Position{Term: id.Term, Index: id.Index}, archived.Data))
 				if len(missing) > 0 || s.relateEntry(id) != relationContained {
 					missing = append(missing, entries[len(entries)-1])
@@ -402,7 +404,7 @@ func (p *replayer) replaySnapshot(run *replayRun, logError error) {
 			p.finishReplay(run, incomplete)
 		case snapshot.Index > p.getLastReplayedIndex():
 			p.finishReplay(run, errEntriesDiscarded)
-		case snapshot.Generation > run.generation:
+		case snapshot.Generation > run.generation || !applied.Archive.IsActive && p.isBeyondHead(run, snapshot.Index):
 			p.finishReplay(run, walarchive.ErrHeadChanged)
 		case (&report{Applied: *applied}).supersedes(own) || applied.Position.Index > own.Applied.Position.Index && applied.Position.Term < own.Applied.Position.Term:
 			p.resolveArchiveConflict(run)

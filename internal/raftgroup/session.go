@@ -74,6 +74,7 @@ type session struct {
 	// The archive.
 	archiver      *archiver // nil unless leaderTerm is set
 	archiveHealth archiveHealth
+	writerFence   writerFence
 	replay        replayer
 
 	// Snapshots and maintenance.
@@ -97,6 +98,7 @@ func (r *Replica) newSession() *session {
 	s.election.session = s
 	s.transfer.session = s
 	s.measurements.session = s
+	s.writerFence.session = s
 	s.replay.session = s
 	s.downloads.session = s
 	s.compactor.session = s
@@ -150,6 +152,7 @@ func (r *Replica) releaseSession(s *session, next func()) {
 
 func (s *session) tick() {
 	s.after(tickInterval, s.tick)
+	s.writerFence.tick()
 	if s.replay.run != nil {
 		s.compactor.compactLog()
 		return

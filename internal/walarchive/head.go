@@ -39,37 +39,45 @@ func (a *Archive) findNewestPosition(ctx context.Context) (position logPosition,
 	return position, incarnation, err
 }
 
+// HasSameName reports whether h and other name the same object.
+func (h Head) HasSameName(other Head) bool {
+	return h.Generation == other.Generation && h.FirstIndex == other.FirstIndex
+}
+
 // FindHead returns the head. It returns ErrForeign for the archive of another CA or key.
 func (a *Archive) FindHead(ctx context.Context) (Head, error) {
 	for {
-		position, incarnation, err := a.findNewestPosition(ctx)
-		if err != nil {
-			return Head{}, err
-		}
-		head := Head{Incarnation: incarnation, Generation: position.generation, FirstIndex: position.firstIndex}
-		if head.Generation == 0 {
-			return head, nil
-		}
-		object, err := a.readLogObject(ctx, position)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
-			return Head{}, err
-		}
+		head, err := a.ListHead(ctx)
 		if err == nil {
-			head.Last = object.Last
-			head.IsSuspended = object.IsSuspended
-			head.tag = object.tag
-			return head, nil
-		}
-		// The object may have been pruned since the listing.
-		head.IsCorrupt = true
-		err = a.CheckHead(ctx, head)
-		if err == nil {
-			return head, nil
+			head, err = a.ReadHead(ctx, head)
 		}
 		if !errors.Is(err, ErrHeadChanged) {
-			return Head{}, err
+			return head, err
 		}
 	}
+}
+
+// ListHead is the first step of FindHead. Its result has only Incarnation, Generation and FirstIndex.
+func (a *Archive) ListHead(ctx context.Context) (Head, error) {
+	position, incarnation, err := a.findNewestPosition(ctx)
+	return Head{Incarnation: incarnation, Generation: position.generation, FirstIndex: position.firstIndex}, err
+}
+
+// ReadHead completes the result of ListHead. It returns ErrHeadChanged if that object has been pruned since.
+func (a *Archive) ReadHead(ctx context.Context, head Head) (Head, error) {
+	if head.Generation == 0 {
+		return head, nil
+	}
+	object, err := a.readLogObject(ctx, logPosition{head.Generation, head.FirstIndex})
+	if err == nil {
+		head.Last, head.IsSuspended, head.tag = object.Last, object.IsSuspended, object.tag
+	} else if errors.Is(err, ErrCorrupt) {
+		head.IsCorrupt, err = true, a.CheckHead(ctx, head)
+	}
+	if err != nil {
+		return Head{}, err
+	}
+	return head, nil
 }
 
 // CheckHead returns nil if head is still the newest object, in the same incarnation of the store, and ErrHeadChanged

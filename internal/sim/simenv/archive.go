@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/internal/walarchive"
 )
 
 // ArchiveName is the name of the ArchiveServer for Block.
 const ArchiveName = "wal-archive"
+
+const deadConnectionTimeout = 1200 * time.Millisecond
 
 var errArchiveUnreachable = errors.New("the archive refused the connection")
 
@@ -18,6 +21,10 @@ type ArchiveServer struct {
 	Store *walarchive.MemoryStore
 	// IsDown fails every call, and IsFull every create.
 	IsDown, IsFull bool
+	// Latency is the duration of every call, and WriteLatency is added to that of a create.
+	Latency, WriteLatency time.Duration
+	// IsUnreadable, unless it is nil, selects the objects that cannot be read.
+	IsUnreadable func(name string) bool
 	// InterceptCreate, unless it is nil, sees each create. If it returns true, the caller gets an error, and the object
 	// arrives only when deliver is called.
 	InterceptCreate func(from, name string, deliver func()) bool
@@ -59,7 +66,25 @@ type archiveClient struct {
 	process *Process
 }
 
-func (c archiveClient) checkConnection() error {
+// DropArchiveConnections makes a firewall forget both connections of the machine's process to the archive.
+func (m *Machine) DropArchiveConnections() {
+	if p := m.Process(); p != nil {
+		p.deadConnections = [2]bool{true, true}
+	}
+}
+
+// checkConnection accounts for the duration of a call. As with a wal-archive node, only writes and listings of the log are urgent.
+func (c archiveClient) checkConnection(isUrgent bool) error {
+	isDead := &c.process.deadConnections[0]
+	if isUrgent {
+		isDead = &c.process.deadConnections[1]
+	}
+	if *isDead {
+		*isDead = false
+		c.process.workDuration += deadConnectionTimeout
+		return errors.New("the connection to the archive is unresponsive")
+	}
+	c.process.workDuration += c.server.Latency
 	if m := c.process.machine; c.server.IsDown || !c.process.IsAlive() || m.environment.blocked[link{m.Name, ArchiveName}] {
 		return errArchiveUnreachable
 	}
@@ -67,9 +92,10 @@ func (c archiveClient) checkConnection() error {
 }
 
 func (c archiveClient) Create(ctx context.Context, incarnation uint64, name string, data []byte) error {
-	if err := c.checkConnection(); err != nil {
+	if err := c.checkConnection(walarchive.IsLogName(name)); err != nil {
 		return err
 	}
+	c.process.workDuration += c.server.WriteLatency
 	if c.server.IsFull {
 		return errors.New("the disk of the archive is full")
 	}
@@ -84,21 +110,24 @@ func (c archiveClient) Create(ctx context.Context, incarnation uint64, name stri
 }
 
 func (c archiveClient) Get(ctx context.Context, name string) ([]byte, error) {
-	if err := c.checkConnection(); err != nil {
+	if err := c.checkConnection(false); err != nil {
 		return nil, err
+	}
+	if c.server.IsUnreadable != nil && c.server.IsUnreadable(name) {
+		return nil, errors.New("the archive cannot read the object")
 	}
 	return c.server.Store.Get(ctx, name)
 }
 
 func (c archiveClient) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {
-	if err := c.checkConnection(); err != nil {
+	if err := c.checkConnection(walarchive.IsLogName(prefix)); err != nil {
 		return nil, 0, err
 	}
 	return c.server.Store.List(ctx, prefix, startAfter, limit)
 }
 
 func (c archiveClient) Delete(ctx context.Context, name string) error {
-	if err := c.checkConnection(); err != nil {
+	if err := c.checkConnection(false); err != nil {
 		return err
 	}
 	return c.server.Store.Delete(ctx, name)

@@ -118,6 +118,10 @@ type Process struct {
 	dead          atomic.Bool
 	paused        bool
 	delayedEvents []*event
+	// workDuration is the time that the current work of Go has spent in calls to the archive.
+	workDuration time.Duration
+	// deadConnections are those to the archive on which the next call times out.
+	deadConnections [2]bool
 }
 
 // IsAlive reports whether the process has not been killed.
@@ -157,8 +161,9 @@ func (p *Process) Go(work, done func()) {
 	environment, latency := p.machine.environment, p.machine.WorkLatency
 	doneDelay := environment.SampleDuration(latency)
 	p.After(p.machine.MinWorkLatency+environment.SampleDuration(latency), func() {
+		p.workDuration = 0
 		work()
-		p.After(doneDelay, done)
+		p.After(doneDelay+p.workDuration, done)
 	})
 }
 

@@ -16,8 +16,8 @@ func listArchiveMutations() []mutation {
 			"lastIndex := max(r.index, r.session.applied.Position.Index)\nif s := r.session; s.leaderTerm == 0 { lastIndex = 1 << 62; r.index = s.applied.Position.Index }",
 			raftTests, "TestNothingIsAppliedBefore", "has applied",
 		},
-		{"reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", raftTests, "TestReadOfAnOvertakenGroup", "error = <nil>"},
-		{"paused shard leader reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", ".", "TestPausedShardLeader", "stale account"},
+		{"reads without the archive", "raftgroup/archiver.go", "callNumber <= a.confirmedCall ||", "true ||", raftTests, "TestReadOfAnOvertakenGroup", "error = <nil>"},
+		{"paused shard leader reads without the archive", "raftgroup/archiver.go", "callNumber <= a.confirmedCall ||", "true ||", ".", "TestPausedShardLeader", "stale account"},
 		{
 			"paused sequencer leader applies without the archive", "raftgroup/release.go", "max(suspendedIndex, a.archivedIndex)",
 			"max(suspendedIndex, s.getCommitIndex())", ".", "TestPausedSequencerLeader", " violated",
@@ -26,7 +26,12 @@ func listArchiveMutations() []mutation {
 		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "is missing a committed command"},
 		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "is missing a committed command"},
 		{"checksums of entries ignored", "raftgroup/wal/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
-		{"no suspension", "raftgroup/archiver.go", "(hasFailed || s.config.Archive == nil)", "hasFailed && false", raftTests, "TestFailedArchiveDelays", "timeout of"},
+		{"no suspension", "raftgroup/suspension.go", "(hasFailed || isAnnounced)", "(hasFailed && false || isAnnounced)", raftTests, "TestFailedArchiveDelays", "timeout of"},
+		{
+			"suspension beside another writer", "raftgroup/suspension.go", "return !f.isFenced && f.waitTicks <= 0 &&", "return true ||",
+			raftTests, "TestResumedGroup", "fork",
+		},
+		{"suspended head replayed", "raftgroup/replay.go", "case head.IsSuspended &&", "case false &&", raftTests, seeds, "fork at|stale read"},
 		{
 			"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "",
 			raftTests, "TestGenerationIsIncomplete", "complete without a snapshot",

@@ -1,0 +1,159 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// startCopiesOfPausedGroup pauses g, and returns copies of it that have acknowledged further commands.
+func startCopiesOfPausedGroup(g *testGroup) *testGroup {
+	for _, member := range g.members {
+		member.Pause()
+	}
+	copies := addTestGroup(g.t, g.Environment, "clone-", len(g.members))
+	copies.archive, copies.acknowledged = g.archive, slices.Clone(g.acknowledged)
+	copies.restoreDisks(g.cloneDisks()...)
+	copies.commit(2)
+	copies.Run(3 * time.Second)
+	return copies
+}
+
+// checkOneHistory sends commands to the leaders of both groups for duration. The applied commands must never diverge.
+func checkOneHistory(first, second *testGroup, duration time.Duration) {
+	first.t.Helper()
+	for endTime := first.Elapsed() + duration; first.Elapsed() < endTime; first.Run(100 * time.Millisecond) {
+		var longest []string
+		for _, g := range []*testGroup{first, second} {
+			if leader := g.findLeader(); leader != nil {
+				g.propose(leader, fmt.Sprint(leader.Name, " at ", g.Elapsed()))
+			}
+			for _, member := range g.members {
+				commands := member.list.commands
+				if length := min(len(commands), len(longest)); !slices.Equal(commands[:length], longest[:length]) {
+					g.t.Fatalf("fork: %s has applied %q, and another replica %q", member.Name, commands, longest)
+				} else if len(commands) > length {
+					longest = commands
+				}
+			}
+		}
+	}
+}
+
+func TestResumedGroupDoesNotForkFromItsCopies(t *testing.T) {
+	for _, latency := range []time.Duration{0, 200 * time.Millisecond, 350 * time.Millisecond, 700 * time.Millisecond} {
+		for _, dropsConnections := range []bool{false, true} {
+			t.Run(fmt.Sprintf("latency %v, dead connections %t", latency, dropsConnections), func(t *testing.T) {
+				g := startArchivedGroup(t, 3)
+				g.commit(5)
+				copies := startCopiesOfPausedGroup(g)
+				g.archive.Latency = latency
+				for _, member := range g.members {
+					if dropsConnections {
+						member.DropArchiveConnections()
+					}
+					member.Resume()
+				}
+				checkOneHistory(g, copies, 40*time.Second)
+			})
+		}
+	}
+}
+
+func TestFencedLeaderNeverSuspends(t *testing.T) {
+	g := startOvertakenGroup(t)
+	leader := g.findLeader()
+	outcome := g.propose(leader, "fenced")
+	g.waitUntil(time.Second, "the append fails", func() bool { return leader.replica.session.archiveHealth.lastError != nil })
+	g.archive.IsDown = true
+	g.Run(time.Minute)
+	requireErrorIs(t, *outcome, errPending)
+	g.awaitArchiveProblem("a copy of the group may have changed the archive")
+	g.archive.IsDown = false
+	g.commit(1)
+	g.checkConvergence()
+}
+
+func TestResumedGroupSuspendsAnArchiveThatStaysDown(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	for _, member := range g.members {
+		member.Pause()
+		g.After(5*time.Second, member.Resume)
+	}
+	g.archive.IsDown = true
+	g.Run(5*time.Second + (comparisonTicks-10)*tickInterval)
+	if status := g.findLeader().replica.Status().Archive; !g.findLeader().replica.session.applied.Archive.IsActive {
+		t.Errorf("the archive is suspended before the timeout: %+v", status)
+	}
+	g.commit(3)
+}
+
+func TestResumedGroupRevealsNothingBeforeItHasComparedASlowArchive(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.WriteLatency = 500 * time.Millisecond
+	g.commit(20)
+	g.awaitArchiveProblem("slow")
+	g.Run(3 * time.Second)
+	copies := startCopiesOfPausedGroup(g)
+	for _, member := range g.members {
+		member.Resume()
+	}
+	checkOneHistory(g, copies, 20*time.Second)
+}
+
+func TestSlowArchiveIsSuspendedUntilItIsFast(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second, 1500 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.archive.WriteLatency = latency
+			for endTime := g.Elapsed() + 10*time.Second; g.Elapsed() < endTime; {
+				g.commit(1)
+			}
+			for range 5 { // An idle group does not resume, although its reads are fast.
+				startTime := g.Elapsed()
+				g.commit(25)
+				status := g.findLeader().replica.Status().Archive
+				if duration := g.Elapsed() - startTime; duration > time.Second || !strings.Contains(status.Problem, "slow") {
+					t.Fatalf("25 commands took %v of virtual time, and the status is %+v", duration, status)
+				}
+				g.Run(20 * time.Second)
+			}
+			g.archive.WriteLatency = 0
+			g.checkArchiveHasEverything()
+		})
+	}
+}
+
+func TestModerateLatencyAndSingleStallsCauseNoSuspension(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	for index := range 100 {
+		g.archive.WriteLatency = 100 * time.Millisecond
+		if index%20 == 0 {
+			g.archive.WriteLatency = 1500 * time.Millisecond
+		}
+		g.commit(1)
+		if status := g.findLeader().replica.Status().Archive; !status.IsComplete {
+			t.Fatalf("the status is %+v after %d commands", status, index+1)
+		}
+	}
+}
+
+func TestOldDisksWaitForOverrideAfterARecordedSuspension(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	disks := g.cloneDisks()
+	g.archive.WriteLatency = time.Second
+	g.commit(5)
+	g.awaitArchiveProblem("slow")
+	g.Run(3 * time.Second)
+	g.archive.IsDown = true
+	g.commit(5)
+	g.restoreDisks(disks...)
+	g.archive.IsDown, g.archive.WriteLatency = false, 0
+	g.overrideOnAdvice("suspended")
+	g.acknowledged = g.acknowledged[:5]
+	g.checkConvergence()
+	g.checkArchiveHasEverything()
+}
