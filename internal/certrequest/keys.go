@@ -33,10 +33,13 @@ type certificateKey struct {
 	isNew bool
 }
 
-// loadCertificateKey returns a new key if there is no file at path.
+// loadCertificateKey returns a new key if there is neither a file nor a symbolic link at path.
 func loadCertificateKey(path, keyType string) (certificateKey, error) {
 	key, err := secretfile.ReadPrivateKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, linkErr := os.Lstat(path); !errors.Is(linkErr, fs.ErrNotExist) {
+			return certificateKey{}, cmp.Or(linkErr, fmt.Errorf("%s is a symbolic link to a missing file; restore that file, or remove the link to get a new key", path))
+		}
 		return generateCertificateKey(cmp.Or(keyType, defaultKeyType))
 	} else if err != nil {
 		return certificateKey{}, err

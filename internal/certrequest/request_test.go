@@ -21,6 +21,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/testacme"
 	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func startServer(t *testing.T, intercept func(http.ResponseWriter, *http.Request, http.Handler)) (Config, *testdns.Server) {
@@ -215,5 +216,18 @@ func TestNormalizeNames(t *testing.T) {
 		if _, err := NormalizeNames([]string{name}); err == nil {
 			t.Errorf("%q was accepted", name)
 		}
+	}
+}
+
+func TestLinkedKeyWithAMissingTargetIsKept(t *testing.T) {
+	config, _ := startServer(t, nil)
+	first := runAndLoad(t, config)
+	keyPath, volume := filepath.Join(config.OutputDirectory, KeyFile), t.TempDir()
+	testutil.RequireNoError(t, os.Rename(keyPath, filepath.Join(volume, "unmounted")))
+	testutil.RequireNoError(t, os.Symlink(filepath.Join(volume, KeyFile), keyPath))
+	expectFailure(t, config, "symbolic link to a missing file")
+	testutil.RequireNoError(t, os.Rename(filepath.Join(volume, "unmounted"), filepath.Join(volume, KeyFile)))
+	if !runAndLoad(t, config).Leaf.Equal(first.Leaf) {
+		t.Error("the certificate was replaced")
 	}
 }

@@ -103,15 +103,22 @@ func replaceEntry(staging string, createLink func(target, path string) error, ta
 }
 
 // RecoverSet turns the links of an unfinished WriteSet into regular files. It changes no content.
-func RecoverSet(directory string) error {
+func RecoverSet(directory string) error { return recoverSet(directory, os.Readlink) }
+
+func recoverSet(directory string, readLink func(path string) (string, error)) error {
 	staging := filepath.Join(directory, stagingDirectory)
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
+		if entry.Type() != fs.ModeSymlink {
+			continue
+		}
 		path := filepath.Join(directory, entry.Name())
-		if target, _ := os.Readlink(path); target != getLinkTarget(entry.Name()) {
+		if target, err := readLink(path); err != nil {
+			return err // The staging directory may contain the only copy of the file.
+		} else if target != getLinkTarget(entry.Name()) {
 			continue
 		}
 		err := replaceEntry(staging, os.Link, filepath.Join(directory, getLinkTarget(entry.Name())), path)
@@ -121,6 +128,9 @@ func RecoverSet(directory string) error {
 		if err != nil {
 			return err
 		}
+	}
+	if _, err := os.Lstat(staging); errors.Is(err, fs.ErrNotExist) {
+		return nil // A read-only file system rejects even the removal of a missing file.
 	}
 	return os.RemoveAll(staging)
 }

@@ -1,9 +1,11 @@
 package durablefile
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -49,5 +51,24 @@ func TestWriteSetShowsOldOrNewFilesAfterEachStep(t *testing.T) {
 		}
 		expected = after
 		checkState("repetition", WriteSet(directory, files))
+	}
+}
+
+func TestFailedReadlinkDeletesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	steps := listSetSteps(directory, Set{"key": {[]byte("only copy"), 0o600}})
+	for _, step := range steps[:len(steps)-1] {
+		if err := step(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := recoverSet(directory, func(string) (string, error) { return "", syscall.EIO }); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the error is %v, expected EIO", err)
+	}
+	if err := RecoverSet(directory); err != nil {
+		t.Fatal(err)
+	}
+	if content, err := os.ReadFile(filepath.Join(directory, "key")); string(content) != "only copy" {
+		t.Errorf("the file contains %q, error %v", content, err)
 	}
 }
