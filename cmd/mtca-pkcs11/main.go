@@ -137,7 +137,7 @@ type serveCommand struct{}
 
 func (serveCommand) Run() error {
 	// A service manager signals the whole process group, and the node signs until it has handed over.
-	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
 	return signingkey.Serve(new(pkcs11token.Token))
 }
 

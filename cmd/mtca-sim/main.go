@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"heliotrope.example/mtca/cmd/internal/commandline"
+	"heliotrope.example/mtca/internal/brokenpipe"
 )
 
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
@@ -36,6 +37,7 @@ func newParser(ctx context.Context) *kong.Kong {
 }
 
 func main() {
+	brokenpipe.Ignore()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process.
 	parser := newParser(ctx)

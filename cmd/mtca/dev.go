@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
+	"heliotrope.example/mtca/internal/brokenpipe"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/mtc"
 )
@@ -65,7 +64,6 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	if err := options.Check(); err != nil {
 		return usageError{err}
 	}
-	// The cluster keeps running when whoever read its output has gone.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	brokenpipe.Ignore()
 	return devcluster.Run(ctx, options, os.Stdout)
 }

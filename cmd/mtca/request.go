@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/brokenpipe"
 	"heliotrope.example/mtca/internal/certrequest"
 )
 
@@ -28,6 +29,7 @@ Examples:
 }
 
 func (c *requestCommand) Run(ctx context.Context) error {
+	brokenpipe.Ignore()
 	config, err := c.buildConfig()
 	if err != nil {
 		return usageError{err}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"heliotrope.example/mtca/internal/brokenpipe"
 	"heliotrope.example/mtca/internal/node"
 	"heliotrope.example/mtca/internal/tuning"
 )
@@ -20,7 +21,10 @@ Example:
   mtca serve --config /etc/mtca/sequencer-1/node.toml`
 }
 
-func (c *serveCommand) Run(ctx context.Context) error { return node.Serve(ctx, c.Config) }
+func (c *serveCommand) Run(ctx context.Context) error {
+	brokenpipe.Ignore()
+	return node.Serve(ctx, c.Config)
+}
 
 // Only an init function is certain to run on the first thread, whose parent-death signal must survive.
 func init() {

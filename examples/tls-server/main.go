@@ -11,6 +11,8 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"heliotrope.example/mtca/mtctls"
@@ -20,6 +22,7 @@ func main() {
 	address := flag.String("listen", "127.0.0.1:8443", "address to listen on")
 	keyPath := flag.String("key", "key.pem", "private key of the certificates that the arguments name")
 	flag.Parse()
+	signal.Ignore(syscall.SIGPIPE) // The server outlives the reader of its log.
 
 	selector := &mtctls.FileSelector{KeyPath: *keyPath, CertificatePaths: flag.Args()}
 	if err := selector.Reload(); err != nil {

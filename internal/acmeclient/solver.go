@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/brokenpipe"
 	"heliotrope.example/mtca/internal/exclusive"
 )
 
@@ -117,7 +118,8 @@ type DNSSolver struct {
 func NewHookSolver(program string, output io.Writer) DNSSolver {
 	return DNSSolver{Output: output, ChangeRecord: func(ctx context.Context, action, name, value string) error {
 		command := exec.CommandContext(ctx, program, action, name, value)
-		command.Stdout, command.Stderr = output, output
+		command.Stdout = brokenpipe.SelectChildOutput(output)
+		command.Stderr = command.Stdout
 		if err := command.Run(); err != nil {
 			return fmt.Errorf("run %s: %w", command, err)
 		}
