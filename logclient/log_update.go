@@ -70,12 +70,8 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 		LogNumber: u.logNumber, Size: u.checkpoint.Size, Root: u.checkpoint.Root,
 		Expiry: landmarks[len(landmarks)-1].Expiry, Checksum: verify.ChecksumSubtrees(subtrees),
 	}
-	if changeError != nil && u.OnChangedLandmarks != nil {
-		u.OnChangedLandmarks(u.logNumber, changeError)
-	}
-	if consistencyError != nil && u.OnPrunedCheckpoint != nil {
-		u.OnPrunedCheckpoint(u.logNumber, consistencyError)
-	}
+	u.reportWarning(u.OnChangedLandmarks, u.logNumber, changeError)
+	u.reportWarning(u.OnPrunedCheckpoint, u.logNumber, consistencyError)
 	return logSnapshot{state, subtrees}, nil
 }
 
@@ -184,10 +180,14 @@ func (u *logUpdate) provePrefix(ctx context.Context, size uint64, root mtc.Hash)
 }
 
 // fetchHashes sets the hashes of subtrees, which is listSubtrees(landmarks). It
-// uses a landmark proof if the server offers one, and otherwise only tiles.
+// uses a landmark proof if the server returns one, and otherwise only tiles.
 func (u *logUpdate) fetchHashes(ctx context.Context, tree *Tree, landmarks []mtc.Landmark, subtrees []verify.TrustedSubtree) error {
-	hashes, err := u.fetchHashesFromProof(ctx, tree, landmarks)
-	if errors.Is(err, ErrNotFound) {
+	var hashes []mtc.Hash
+	path := fmt.Sprintf("/landmark-proof/%d-%d", landmarks[1].Number, landmarks[len(landmarks)-1].Number)
+	proof, err := u.client.fetch(ctx, path, maxDocumentSize, nil)
+	if err == nil {
+		hashes, err = u.verifyLandmarkProof(ctx, tree, landmarks, path, proof)
+	} else {
 		intervals := make([]mtc.Subtree, len(subtrees))
 		for i := range subtrees {
 			intervals[i] = subtrees[i].Subtree()
@@ -203,13 +203,9 @@ func (u *logUpdate) fetchHashes(ctx context.Context, tree *Tree, landmarks []mtc
 	return nil
 }
 
-func (u *logUpdate) fetchHashesFromProof(ctx context.Context, tree *Tree, landmarks []mtc.Landmark) ([]mtc.Hash, error) {
+// verifyLandmarkProof returns the hashes in proof, the response for path, if they belong to the checkpoint.
+func (u *logUpdate) verifyLandmarkProof(ctx context.Context, tree *Tree, landmarks []mtc.Landmark, path string, proof []byte) ([]mtc.Hash, error) {
 	last := landmarks[len(landmarks)-1]
-	path := fmt.Sprintf("/landmark-proof/%d-%d", landmarks[1].Number, last.Number)
-	proof, err := u.client.fetch(ctx, path, maxDocumentSize, nil)
-	if err != nil {
-		return nil, err
-	}
 	hashes, root, err := mtc.EvaluateLandmarkProof(landmarks, proof)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s%s: %w", ErrCorrupt, u.client.url, path, err)

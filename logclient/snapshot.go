@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"heliotrope.example/mtca/mtc"
@@ -25,7 +26,7 @@ var (
 	ErrBehind = errors.New("the server is behind the previous snapshot")
 )
 
-// SnapshotOptions contains the parameters of UpdateSnapshot.
+// SnapshotOptions contains the parameters of UpdateSnapshot. It calls its functions one at a time, and before it returns.
 type SnapshotOptions struct {
 	// Time determines which landmarks are active, and the age of the revocation list. Zero means now, but then
 	// a landmark also counts as active until the time of that list, in case the local clock is ahead.
@@ -48,6 +49,8 @@ type SnapshotOptions struct {
 	OnPrunedCheckpoint func(logNumber uint16, err error)
 	// OnUnusedReserve, if not nil, receives the reason why a reserve CA is left out.
 	OnUnusedReserve func(caID mtc.TrustAnchorID, err error)
+	// OnRemovedCA, if not nil, receives each CA of the previous snapshot that the result omits because it is not trusted.
+	OnRemovedCA func(caID mtc.TrustAnchorID)
 }
 
 // logSnapshot is the part of a snapshot that belongs to one log.
@@ -59,8 +62,10 @@ type logSnapshot struct {
 // snapshotUpdate is one call of updateCA.
 type snapshotUpdate struct {
 	SnapshotOptions
-	policy *verify.Policy
-	logs   map[uint16]logSnapshot
+	// callbackMutex is shared by the updates of all CAs, and is held during a call of a function in SnapshotOptions.
+	callbackMutex *sync.Mutex
+	policy        *verify.Policy
+	logs          map[uint16]logSnapshot
 	// list is nil if the server has shown no acceptable revocation list. The update then fails.
 	list *verify.RevocationList
 	// landmarkTime selects the active landmarks.
@@ -72,7 +77,7 @@ type snapshotUpdate struct {
 }
 
 // updateCA is UpdateSnapshot for one CA, and its part of the previous snapshot.
-func (c *Client) updateCA(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
+func (c *Client) updateCA(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions, callbackMutex *sync.Mutex) (*verify.Snapshot, error) {
 	usesLocalClock := options.Time.IsZero()
 	if usesLocalClock {
 		options.Time = time.Now()
@@ -80,7 +85,7 @@ func (c *Client) updateCA(ctx context.Context, policy *verify.Policy, previous *
 	options.MaxLandmarks = cmp.Or(options.MaxLandmarks, DefaultMaxLandmarks)
 	options.MaxRevocationAge = cmp.Or(options.MaxRevocationAge, DefaultMaxRevocationAge)
 	previousList := cmp.Or(previous.Revocations, &verify.Revocations{})
-	update := &snapshotUpdate{SnapshotOptions: options, policy: policy, landmarkTime: options.Time, previousTime: previousList.Time}
+	update := &snapshotUpdate{SnapshotOptions: options, callbackMutex: callbackMutex, policy: policy, landmarkTime: options.Time, previousTime: previousList.Time}
 	revocations, revocationError := update.fetchRevocations(ctx, c, previousList)
 	if revocationError == nil {
 		update.list, update.hasLaterList = revocations, revocations.Number > previousList.Number
@@ -154,12 +159,21 @@ func (u *snapshotUpdate) updateLogs(ctx context.Context, client *Client) error {
 			break
 		}
 	}
-	if fatalError == nil && u.OnSkippedLog != nil {
+	if fatalError == nil {
 		for _, number := range slices.Sorted(maps.Keys(failures)) {
-			u.OnSkippedLog(number, failures[number])
+			u.reportWarning(u.OnSkippedLog, number, failures[number])
 		}
 	}
 	return fatalError
+}
+
+// reportWarning calls callback unless it or err is nil.
+func (u *snapshotUpdate) reportWarning(callback func(uint16, error), logNumber uint16, err error) {
+	if callback != nil && err != nil {
+		u.callbackMutex.Lock()
+		defer u.callbackMutex.Unlock()
+		callback(logNumber, err)
+	}
 }
 
 // findLandmarks returns the signed landmarks of the log that the client's URL names, or else of the CA's last log.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -102,7 +103,7 @@ func (p *Policy) describeCAs() string {
 }
 
 // SplitByCA returns the part of s for each element of policy.ListCAs. A part that is not in s is empty and has no CAID, and s may be nil.
-// It is an error if s has only parts for other CAs.
+// It is an error if s has only parts for other CAs and no time, so that nothing shows which certificates it predates.
 func (s *Snapshot) SplitByCA(policy *Policy) ([]*Snapshot, error) {
 	first := *cmp.Or(s, new(Snapshot))
 	if err := first.checkFurtherCAs(); err != nil {
@@ -115,7 +116,7 @@ func (s *Snapshot) SplitByCA(policy *Policy) ([]*Snapshot, error) {
 	for _, part := range first.FurtherCAs {
 		partsByID[part.CAID] = part
 	}
-	first.FurtherCAs = nil
+	first.FurtherCAs, first.OmissionTime, first.ClientURL = nil, time.Time{}, URLBinding{}
 	var parts []*Snapshot
 	hasTrustedPart := false
 	for _, ca := range policy.ListCAs() {
@@ -123,10 +124,24 @@ func (s *Snapshot) SplitByCA(policy *Policy) ([]*Snapshot, error) {
 		hasTrustedPart = hasTrustedPart || part != nil
 		parts = append(parts, cmp.Or(part, new(Snapshot)))
 	}
-	if !hasTrustedPart {
+	if !hasTrustedPart && s.findUpdateTime().IsZero() {
 		return nil, fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", first.CAID, policy.ca.ID)
 	}
 	return parts, nil
+}
+
+// findUpdateTime returns the latest time that s records, or zero. s may be nil.
+func (s *Snapshot) findUpdateTime() time.Time {
+	if s == nil {
+		return time.Time{}
+	}
+	latest := s.OmissionTime
+	for _, part := range append([]*Snapshot{s}, s.FurtherCAs...) {
+		if part.Revocations != nil && part.Revocations.Time.After(latest) {
+			latest = part.Revocations.Time
+		}
+	}
+	return latest
 }
 
 func (s *Snapshot) checkFurtherCAs() error {

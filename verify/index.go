@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -20,7 +21,12 @@ type snapshotIndex struct {
 	// latestLandmarks contains the number and expiry of each log's newest landmark. Without a
 	// LogState the expiry is unknown, and the landmark counts as active.
 	latestLandmarks map[uint16]mtc.Landmark
+	// omissionTime is the time of the snapshot if that has no part for the CA, and otherwise zero.
+	omissionTime time.Time
 }
+
+// backdate is the time from a certificate's notBefore to the finalization of its order (docs/reference/certificate-profile.md).
+const backdate = time.Hour
 
 type subtreeKey struct {
 	logNumber uint16
@@ -73,6 +79,16 @@ func (x *snapshotIndex) checkRevocation(serial mtc.Serial) error {
 		return fmt.Errorf("%w: %s is in a revoked range of the snapshot", ErrRevoked, serial.Describe())
 	case x.revocations.Expired.Contains(serial):
 		return fmt.Errorf("%w: %s expired before the snapshot, which therefore does not say whether it was revoked", ErrValidity, serial.Describe())
+	}
+	return nil
+}
+
+// checkCoverage rejects a certificate that an omitted CA may have revoked before the snapshot's time. No snapshot of that
+// time has the revocation of a later certificate, so a client that is merely stale accepts the certificates of a new CA.
+func (x *snapshotIndex) checkCoverage(result *Result) error {
+	if result.Certificate.NotBefore.Add(backdate).Before(x.omissionTime) {
+		return fmt.Errorf("%w: the snapshot of %s has no revocations of CA %v, which had issued the certificate by then; update the snapshot",
+			ErrUnknownRevocations, x.omissionTime.UTC().Format(time.RFC3339), result.Issuer)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/mtc"
@@ -31,6 +32,17 @@ type Snapshot struct {
 	Revocations *Revocations `json:"revocations,omitempty"`
 	// FurtherCAs contains the snapshots of the operator's other CAs. With them, every CAID is required.
 	FurtherCAs []*Snapshot `json:"further_cas,omitempty"`
+	// OmissionTime is the time of the last update, if that left out a trusted CA.
+	OmissionTime time.Time `json:"omission_time,omitzero"`
+	// ClientURL is set once an update has had several CAs. Only the next update uses it.
+	ClientURL URLBinding `json:"client_url,omitzero"`
+}
+
+// URLBinding records which CA a URL that the user has configured belongs to.
+type URLBinding struct {
+	// Hash is the SHA-256 hash of the URL without its log number, because a URL may contain a password.
+	Hash mtc.Hash          `json:"hash"`
+	CAID mtc.TrustAnchorID `json:"ca_id"`
 }
 
 // LogState is what the next update of one log continues from.

@@ -25,6 +25,8 @@ var (
 	// ErrUnknownLandmark wraps ErrUntrusted. The certificate has no cosignature
 	// of the CA and needs a newer snapshot; its standalone form does not.
 	ErrUnknownLandmark = fmt.Errorf("%w: unknown landmark", ErrUntrusted)
+	// ErrUnknownRevocations wraps ErrUntrusted. The certificate is older than the snapshot, which omits its CA.
+	ErrUnknownRevocations = fmt.Errorf("%w: unknown revocations", ErrUntrusted)
 )
 
 // Verifier verifies the TLS server certificates of the CAs of one Trust. It is safe for concurrent use.
@@ -99,6 +101,9 @@ func (v *Verifier) SetSnapshot(snapshot *Snapshot) error {
 		if indexes[i], err = indexSnapshot(part); err != nil {
 			return err
 		}
+		if part.CAID == "" {
+			indexes[i].omissionTime = snapshot.findUpdateTime()
+		}
 	}
 	for {
 		current := v.snapshots.Load()
@@ -165,9 +170,12 @@ func (v *Verifier) Verify(der []byte, options Options) (*Result, error) {
 		return nil, err
 	}
 	if len(options.CRLs) > 0 {
-		if err := checkCRLs(options.CRLs, result, options.Time); err != nil {
-			return nil, err
-		}
+		err = checkCRLs(options.CRLs, result, options.Time)
+	} else {
+		err = snapshot.checkCoverage(result)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return result, nil
 }

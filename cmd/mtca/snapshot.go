@@ -27,7 +27,7 @@ type snapshotCommand struct {
 }
 
 func (*snapshotCommand) Help() string {
-	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. Also stores all revocations, from a current list that the CA signed. After a failure the file is unchanged. With several CAs, --log-url is that of the first, and the parts of the CAs that did not fail are updated.
+	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. Also stores all revocations, from a current list that the CA signed. After a failure the file is unchanged. With several CAs, --log-url is that of the first and stays with it when it retires, and the parts of the CAs that did not fail are updated.
 
 Example:
 
@@ -92,7 +92,10 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "mtca: warning: reading log %d as a new client, because the tiles of its expired checkpoint are pruned: %v\n", logNumber, err)
 		},
 		OnUnusedReserve: func(caID mtc.TrustAnchorID, err error) {
-			fmt.Fprintf(os.Stderr, "mtca: the reserve CA %v is left out, because it serves no checkpoint: %v\n", caID, err)
+			fmt.Fprintf(os.Stderr, "mtca: the reserve CA %v is left out, because it serves no revocation list: %v\n", caID, err)
+		},
+		OnRemovedCA: func(caID mtc.TrustAnchorID) {
+			fmt.Fprintf(os.Stderr, "mtca: warning: removing CA %v from the snapshot, because the trust configuration does not have it\n", caID)
 		},
 	})
 	if snapshot == nil {
