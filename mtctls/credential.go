@@ -25,25 +25,41 @@ type Credential struct {
 // LoadCredentials reads a PEM private key and the certificates for that key, as ParseCredentials does. If a file has a
 // standalone certificate, the others may be missing, as the landmark-relative form is until the next landmark.
 func LoadCredentials(keyPath string, certificatePaths ...string) ([]Credential, error) {
+	byPath, err := loadUsableCredentials(keyPath, certificatePaths, nil)
+	if err != nil {
+		return nil, err
+	}
+	return joinCredentials(certificatePaths, byPath), nil
+}
+
+// loadUsableCredentials returns the credentials of each file. That of an unusable file comes from previous, and is also an error.
+func loadUsableCredentials(keyPath string, certificatePaths []string, previous map[string][]Credential) (map[string][]Credential, error) {
 	keyPEM, err := inputfile.Load(keyPath, func(data []byte) ([]byte, error) { return inputfile.NormalizePEM(data, "PRIVATE KEY") })
 	if err != nil {
 		return nil, err
 	}
-	var all []Credential
-	var missing error
+	byPath := make(map[string][]Credential)
+	var missing, unusable error
 	for _, path := range certificatePaths {
 		credentials, err := inputfile.Load(path, func(data []byte) ([]Credential, error) { return ParseCredentials(keyPEM, data) })
 		if errors.Is(err, fs.ErrNotExist) {
 			missing = cmp.Or(missing, err)
 		} else if err != nil {
-			return nil, err
+			credentials, unusable = previous[path], cmp.Or(unusable, err)
 		}
-		all = append(all, credentials...)
+		byPath[path] = credentials
 	}
-	if missing != nil && !hasStandalone(all) {
-		return nil, missing
+	if !hasStandalone(joinCredentials(certificatePaths, byPath)) {
+		return byPath, cmp.Or(unusable, missing)
 	}
-	return all, nil
+	return byPath, unusable
+}
+
+func joinCredentials(paths []string, byPath map[string][]Credential) (all []Credential) {
+	for _, path := range paths {
+		all = append(all, byPath[path]...)
+	}
+	return all
 }
 
 func hasStandalone(credentials []Credential) bool {

@@ -1,6 +1,7 @@
 package mtctls
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io/fs"
@@ -15,8 +16,8 @@ import (
 const fileCheckInterval = time.Second
 
 // FileSelector is a Selector that loads its credentials with LoadCredentials, and again when one of the files changes,
-// appears or disappears. While the files are unusable, as between the separate writes of a key and its certificate,
-// the previous credentials remain. It starts no goroutine and is safe for concurrent use.
+// appears or disappears. While a file is unusable, as between the separate writes of a key and its certificate,
+// its previous credentials remain, and the other files are still loaded. It starts no goroutine and is safe for concurrent use.
 type FileSelector struct {
 	KeyPath          string
 	CertificatePaths []string
@@ -28,11 +29,12 @@ type FileSelector struct {
 	mutex     sync.Mutex // guards the fields below
 	checkTime time.Time
 	// loadedFiles describes the files before the last successful load. An element is nil for a missing file.
-	loadedFiles   []fs.FileInfo
-	reportedError string
+	loadedFiles       []fs.FileInfo
+	reportedError     string
+	credentialsByPath map[string][]Credential // in selector
 }
 
-// Reload loads the files now. Call it at startup to detect a wrong path.
+// Reload loads the files now. Call it at startup to detect a wrong path. After an error, the usable files are served if one has a standalone certificate.
 func (s *FileSelector) Reload() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -42,7 +44,7 @@ func (s *FileSelector) Reload() error {
 // GetCertificate is Selector.GetCertificate, after a check for changed files at most once a second.
 func (s *FileSelector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if s.selector.index.Load() == nil {
-		if err := s.Reload(); err != nil {
+		if err := s.Reload(); s.selector.index.Load() == nil {
 			return nil, fmt.Errorf("mtctls: no certificate is loaded: %w", err)
 		}
 	} else if s.mutex.TryLock() { // Other handshakes do not wait for the disk.
@@ -55,6 +57,14 @@ func (s *FileSelector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certific
 		}
 	}
 	return s.selector.GetCertificate(hello)
+}
+
+// ListCredentials returns the credentials that are loaded now, which the caller must not modify.
+func (s *FileSelector) ListCredentials() []Credential {
+	if index := s.selector.index.Load(); index != nil {
+		return index.credentials
+	}
+	return nil
 }
 
 // reloadIfChanged returns only an error that it has not returned since the last successful load.
@@ -72,14 +82,15 @@ func (s *FileSelector) reloadIfChanged() error {
 		return nil
 	}
 	s.reportedError = err.Error()
-	return fmt.Errorf("mtctls: keeping the previous certificates: %w", err)
+	return fmt.Errorf("mtctls: keeping the previous certificates of an unusable file: %w", err)
 }
 
 func (s *FileSelector) loadFiles(files []fs.FileInfo) error {
-	credentials, err := LoadCredentials(s.KeyPath, s.CertificatePaths...)
-	if err == nil {
-		err = s.selector.SetCredentials(credentials)
+	byPath, err := loadUsableCredentials(s.KeyPath, s.CertificatePaths, s.credentialsByPath)
+	if setErr := s.selector.SetCredentials(joinCredentials(s.CertificatePaths, byPath)); setErr != nil {
+		return cmp.Or(err, setErr)
 	}
+	s.credentialsByPath, s.loadedFiles = byPath, nil
 	if err == nil {
 		s.loadedFiles, s.reportedError = files, ""
 	}

@@ -55,3 +55,21 @@ func TestFileSelectorFollowsItsFiles(t *testing.T) {
 		t.Errorf("OnError had %d calls, expected 1", errorCount)
 	}
 }
+
+func TestCorruptFileDoesNotKeepTheOthersFromLoading(t *testing.T) {
+	site, directory := newSite(t, time.Hour), t.TempDir()
+	keyPath, standalonePath, corruptPath := filepath.Join(directory, "key"), filepath.Join(directory, "standalone"), filepath.Join(directory, "corrupt")
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(keyPath, site.keyPEM, 0o600), os.WriteFile(corruptPath, nil, 0o600)))
+	errorCount := 0
+	selector := &FileSelector{KeyPath: keyPath, CertificatePaths: []string{standalonePath, corruptPath}, OnError: func(error) { errorCount++ }}
+	for _, standalone := range []Credential{site.credentials[1], site.credentials[3]} {
+		testutil.RequireNoError(t, os.WriteFile(standalonePath, encodeCertificate(standalone.Certificate.Leaf.Raw, standalone.Properties), 0o600))
+		selector.checkTime = time.Time{}
+		if actual, err := selector.GetCertificate(&tls.ClientHelloInfo{}); err != nil || !actual.Leaf.Equal(standalone.Certificate.Leaf) {
+			t.Fatalf("another certificate is selected, error %v", err)
+		}
+	}
+	if err := selector.Reload(); err == nil || errorCount != 1 {
+		t.Errorf("Reload returns %v after %d calls of OnError, expected the corrupt file and 1", err, errorCount)
+	}
+}

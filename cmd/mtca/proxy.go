@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/brokenpipe"
+	"heliotrope.example/mtca/internal/certrequest"
 	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/tlsproxy"
 )
@@ -30,8 +32,13 @@ Examples:
 }
 
 func (c *proxyCommand) Run(ctx context.Context) (err error) {
+	brokenpipe.Ignore()
 	config := tlsproxy.Config{UpstreamTimeout: c.UpstreamTimeout}
-	if config.Request, err = c.buildConfig(); err != nil {
+	if config.Request, err = c.parseFlags(); err != nil {
+		return usageError{err}
+	}
+	// Only a renewal needs these files, and the daemon reports them until they are usable.
+	if err := config.Request.LoadInputs(&config.Request); err != nil && !certrequest.HasCertificate(config.Request) {
 		return usageError{err}
 	}
 	if config.Upstream, err = tlsproxy.ParseUpstream(c.Upstream); err != nil {

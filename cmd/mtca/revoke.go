@@ -34,7 +34,10 @@ Examples:
 }
 
 func (c *revokeCertificateCommand) Run(ctx context.Context) error {
-	transport, err := c.newTransport()
+	if err := c.checkFlags(); err != nil {
+		return usageError{err}
+	}
+	transport, err := c.loadTransport()
 	if err != nil {
 		return usageError{err}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -36,37 +37,49 @@ type acmeServerFlags struct {
 	TLSRoot   *string       `placeholder:"FILE" help:"Roots of the server's TLS certificate. Default: the system's."`
 	Timeout   time.Duration `default:"10m" help:"Time limit of one operation, not counting the wait for a landmark."`
 
-	// endpoints is set by newTransport, if Endpoints is.
-	endpoints *devcluster.Endpoints
+	// endpoints is set by checkFlags, if Endpoints is.
+	endpoints   *devcluster.Endpoints
+	tlsRootPath string
+	// transport is the last result of loadTransport, which trusts roots.
+	transport acmeclient.Transport
+	roots     *x509.CertPool
 }
 
-// newTransport checks the flags, and takes their defaults from --endpoints.
-func (f *acmeServerFlags) newTransport() (_ acmeclient.Transport, err error) {
-	tlsRootPath, err := getOptionalPath("--tls-root", f.TLSRoot)
-	if err != nil {
-		return nil, err
+// checkFlags checks the flags, and takes their defaults from --endpoints.
+func (f *acmeServerFlags) checkFlags() (err error) {
+	if f.tlsRootPath, err = getOptionalPath("--tls-root", f.TLSRoot); err != nil {
+		return err
 	}
 	if f.Endpoints != "" {
 		if f.endpoints, err = devcluster.ReadEndpoints(f.Endpoints); err != nil {
-			return nil, err
+			return err
 		}
-		f.Directory, tlsRootPath = f.endpoints.ACMEDirectory, cmp.Or(tlsRootPath, f.endpoints.TLSRoot)
+		f.Directory, f.tlsRootPath = f.endpoints.ACMEDirectory, cmp.Or(f.tlsRootPath, f.endpoints.TLSRoot)
 	}
 	if directory, err := url.Parse(f.Directory); err != nil || directory.Scheme != "https" {
-		return nil, fmt.Errorf("the ACME directory is %q, expected an https URL", f.Directory)
+		return fmt.Errorf("the ACME directory is %q, expected an https URL", f.Directory)
 	}
 	if f.Timeout <= 0 {
-		return nil, fmt.Errorf("--timeout is %v, expected more than 0s", f.Timeout)
+		return fmt.Errorf("--timeout is %v, expected more than 0s", f.Timeout)
 	}
-	roots, err := acmeclient.ReadTLSRoots(tlsRootPath)
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+// loadTransport reads --tls-root. It returns the previous transport, or nil, if the file is unusable or unchanged.
+func (f *acmeServerFlags) loadTransport() (acmeclient.Transport, error) {
+	if f.transport != nil && inputfile.IsStream(f.tlsRootPath) {
+		return f.transport, nil
+	}
+	roots, err := acmeclient.ReadTLSRoots(f.tlsRootPath)
+	if err != nil || f.transport != nil && roots.Equal(f.roots) {
+		return f.transport, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true) // After a timeout, HTTP/2 would repeat the request on the same connection.
-	return acmeclient.HTTPTransport{RoundTripper: transport, Timeout: acmeRequestTimeout}, nil
+	f.transport, f.roots = acmeclient.HTTPTransport{RoundTripper: transport, Timeout: acmeRequestTimeout}, roots
+	return f.transport, nil
 }
 
 // getOptionalPath returns "" for an absent flag. An empty value, as from an unset variable, must not weaken a check.
@@ -109,14 +122,22 @@ type subscriberFlags struct {
 	DNSPersist    bool          `xor:"solver" help:"Use dns-persist-01, which needs one lasting TXT record per name. A failed validation prints the records."`
 }
 
-// buildConfig leaves Solver nil if the challenge type is http-01.
-func (f *subscriberFlags) buildConfig() (config certrequest.Config, err error) {
+// buildConfig is parseFlags, followed by the first call of LoadInputs.
+func (f *subscriberFlags) buildConfig() (certrequest.Config, error) {
+	config, err := f.parseFlags()
+	if err == nil {
+		err = config.LoadInputs(&config)
+	}
+	return config, err
+}
+
+// parseFlags leaves Solver nil if the challenge type is http-01.
+func (f *subscriberFlags) parseFlags() (config certrequest.Config, err error) {
 	trustPath, err := getOptionalPath("--trust", f.Trust)
 	if err != nil {
 		return config, err
 	}
-	transport, err := f.newTransport()
-	if err != nil {
+	if err := f.checkFlags(); err != nil {
 		return config, err
 	}
 	if f.CheckInterval < minCheckInterval {
@@ -127,32 +148,43 @@ func (f *subscriberFlags) buildConfig() (config certrequest.Config, err error) {
 	}
 	out := cmp.Or(f.Out, strings.ReplaceAll(f.Names[0], "*", "_"))
 	config = certrequest.Config{
-		DirectoryURL: f.Directory, Transport: transport, Names: f.Names, Profile: f.Profile, Contact: f.Contact, AgreeToTerms: f.AgreeToTerms,
+		DirectoryURL: f.Directory, Names: f.Names, Profile: f.Profile, Contact: f.Contact, AgreeToTerms: f.AgreeToTerms,
 		AccountKeyPath: cmp.Or(f.AccountKey, filepath.Join(out, "account-key.pem")), OutputDirectory: out, KeyType: f.KeyType,
 		Force: f.Force, Timeout: f.Timeout, CheckInterval: f.CheckInterval, DeployHook: f.DeployHook, Output: os.Stdout,
-	}
-	if config.Solver, err = f.selectDNSSolver(); err != nil {
-		return config, err
-	}
-	if f.EABKeyID != "" || f.EABKeyFile != "" {
-		macKey, err := readMACKey(f.EABKeyFile)
-		if err != nil {
-			return config, fmt.Errorf("--eab-key-file: %w", err)
-		}
-		config.ExternalAccount = &acmeclient.ExternalAccount{KeyID: f.EABKeyID, MACKey: macKey}
 	}
 	if f.endpoints != nil {
 		trustPath = cmp.Or(trustPath, f.endpoints.TrustConfig)
 	}
-	if trustPath == "" {
-		return config, nil
-	}
-	trust, err := verify.LoadTrust(trustPath)
-	if err != nil {
-		return config, err
-	}
-	config.Verifier, err = verify.NewVerifier(trust, nil)
+	config.LoadInputs = func(config *certrequest.Config) error { return f.loadInputs(config, trustPath) }
+	config.Solver, err = f.selectDNSSolver()
 	return config, err
+}
+
+// loadInputs implements certrequest.Config.LoadInputs. An unusable file is an error only if it has never been loaded.
+func (f *subscriberFlags) loadInputs(config *certrequest.Config, trustPath string) error {
+	var rootsErr, trustErr error
+	config.Transport, rootsErr = f.loadTransport()
+	if trustPath != "" && (config.Verifier == nil || !inputfile.IsStream(trustPath)) {
+		var trust *verify.Trust
+		if trust, trustErr = verify.LoadTrust(trustPath); trustErr == nil {
+			if config.Verifier, trustErr = verify.NewVerifier(trust, nil); trustErr != nil {
+				return trustErr
+			}
+		}
+	}
+	if err := errors.Join(rootsErr, trustErr); config.Transport == nil || trustErr != nil && config.Verifier == nil {
+		return err
+	} else if err != nil {
+		fmt.Fprintf(config.Output, "Keeping the previous contents of a file: %v\n", err)
+	}
+	if config.ExternalAccount == nil && (f.EABKeyID != "" || f.EABKeyFile != "") {
+		macKey, err := readMACKey(f.EABKeyFile)
+		if err != nil {
+			return fmt.Errorf("--eab-key-file: %w", err)
+		}
+		config.ExternalAccount = &acmeclient.ExternalAccount{KeyID: f.EABKeyID, MACKey: macKey}
+	}
+	return nil
 }
 
 // readMACKey accepts base64url and base64, with or without padding and white space.

@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
@@ -20,9 +21,17 @@ const (
 	maxBackoff = 30 * time.Minute
 	// minValidationBackoff follows a failed validation, which counts against a rate limit.
 	minValidationBackoff = time.Minute
-	// minRenewalInterval separates two certificates that one process orders because of their renewal windows.
+	// minRenewalInterval separates two certificates that one process orders.
 	minRenewalInterval = time.Hour
 )
+
+// clockCheckInterval is the longest sleep. Timers notice neither a suspension of the machine nor a step of its clock.
+const clockCheckInterval = 10 * time.Second
+
+// computeRemainingTime returns the time until deadline by the monotonic clock or the wall clock, whichever reaches it first.
+func computeRemainingTime(deadline time.Time) time.Duration {
+	return min(time.Until(deadline), time.Until(deadline.Round(0)))
+}
 
 // task is a recurring step of a daemon. Each has its own backoff, so that a failing hook delays no renewal.
 type task struct {
@@ -59,7 +68,7 @@ type daemon struct {
 // before it has a certificate, and only one that time cannot repair. All its state is in the output directory.
 func RunDaemon(ctx context.Context, config Config) error {
 	d := &daemon{requester: newRequester(config)}
-	d.isDaemon, d.Wait = true, false
+	d.isDaemon, d.Wait, d.hasCertificate = true, false, HasCertificate(config)
 	d.certificate.run, d.landmark.run = d.checkCertificate, d.checkLandmark
 	d.hook.run = func(ctx context.Context) (time.Duration, error) { return d.CheckInterval, d.runDeployHook(ctx) }
 	d.OnChange = func() {
@@ -71,12 +80,15 @@ func RunDaemon(ctx context.Context, config Config) error {
 	for {
 		next := &d.hook // It goes first among equals, so that a new certificate is deployed at once.
 		for _, other := range []*task{&d.certificate, &d.landmark} {
-			if other.dueTime.Before(next.dueTime) {
+			if other.dueTime.Before(next.dueTime) || computeRemainingTime(other.dueTime) <= 0 && computeRemainingTime(next.dueTime) > 0 {
 				next = other
 			}
 		}
-		if timeutil.Sleep(ctx, time.Until(next.dueTime)) != nil {
+		if timeutil.Sleep(ctx, min(computeRemainingTime(next.dueTime), clockCheckInterval)) != nil {
 			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
+		}
+		if computeRemainingTime(next.dueTime) > 0 {
+			continue
 		}
 		delay, err := next.run(ctx)
 		switch {
@@ -104,14 +116,13 @@ func (d *daemon) checkCertificate(ctx context.Context) (time.Duration, error) {
 		d.landmark.dueTime = time.Time{} // Another run may have renewed the certificate, too.
 	}
 	if saved.current == nil {
-		d.earliestRenewal = time.Now().Add(min(minRenewalInterval, d.CheckInterval))
 		return 0, nil // The next run reads the new certificate's window.
 	}
 	if !saved.renewalTime.Equal(d.reportedRenewalTime) {
 		d.reportedRenewalTime = saved.renewalTime
 		fmt.Fprintf(d.Output, "%s is current; its renewal is due at %s.\n", d.findPath(StandaloneFile), saved.renewalTime.Format(time.RFC3339))
 	}
-	return min(saved.pollInterval, time.Until(saved.renewalTime)), nil
+	return min(saved.pollInterval, computeRemainingTime(saved.renewalTime)), nil
 }
 
 func (d *daemon) checkLandmark(ctx context.Context) (time.Duration, error) {
@@ -131,6 +142,6 @@ func isTransient(err error) bool {
 	_, isConnectionError := errors.AsType[*acmeclient.ConnectionError](err)
 	_, isInvalid := errors.AsType[*acmeclient.InvalidError](err)
 	problem, isProblem := errors.AsType[*acme.Problem](err)
-	return isConnectionError && !isUntrusted || isInvalid || errors.Is(err, context.DeadlineExceeded) ||
+	return isConnectionError && !isUntrusted || isInvalid || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, exclusive.ErrLocked) ||
 		isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError)
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,10 +18,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/exclusive"
+	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 // peekPayload returns the payload of a JWS request, whose body stays readable.
@@ -217,5 +222,161 @@ func TestRunRemovesRevokedPredecessorBeforeTheNextLandmark(t *testing.T) {
 			t.Errorf("revoked is %v, and kept is %v", isRevoked, isKept)
 		}
 		revokedID.Store(formatCertificateID(first.Leaf))
+	}
+}
+
+// countFinalizations returns an interceptor for startServer that adds the successful finalizations to count.
+func countFinalizations(count *atomic.Int64) func(http.ResponseWriter, *http.Request, http.Handler) {
+	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		recorder := httptest.NewRecorder()
+		if next.ServeHTTP(recorder, request); strings.Contains(request.URL.Path, "finalize") && recorder.Code == http.StatusOK {
+			count.Add(1)
+		}
+		maps.Copy(writer.Header(), recorder.Header())
+		writer.WriteHeader(recorder.Code)
+		fmt.Fprint(writer, recorder.Body)
+	}
+}
+
+// runDaemonUntilRetry returns the first failure that the daemon retries.
+func runDaemonUntilRetry(t *testing.T, config Config) (message string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config.CheckInterval, config.Output = time.Hour, writerFunc(func(line []byte) {
+		if bytes.HasPrefix(line, []byte("Retrying in")) && !bytes.Contains(line, []byte("badNonce")) {
+			message = string(line)
+			cancel()
+		}
+	})
+	testutil.RequireNoError(t, RunDaemon(ctx, config))
+	return message
+}
+
+func TestDaemonDoesNotOrderInALoopIfTheHookMovesTheKey(t *testing.T) {
+	var orderCount atomic.Int64
+	config, _ := startServer(t, countFinalizations(&orderCount))
+	config.DeployHook = `rm "$MTCA_DIRECTORY/key.pem"`
+	if message := runDaemonUntilRetry(t, config); orderCount.Load() != 1 || !strings.Contains(message, "the next waits until") {
+		t.Errorf("the daemon reports %q after %d orders, expected a delay after 1", message, orderCount.Load())
+	}
+}
+
+func TestCertificateThatWasNotSavedIsNotOrderedAgain(t *testing.T) {
+	var orderCount atomic.Int64
+	config, _ := startServer(t, countFinalizations(&orderCount))
+	verifier := testutil.Must(testlog.NewCA(t, mtc.SchemeEd25519Padded).Policy.NewVerifier(nil))
+	config.LoadInputs = func(config *Config) error {
+		config.Verifier = verifier
+		return nil
+	}
+	r := newRequester(config)
+	requireFailures := func(expected string) {
+		t.Helper()
+		for range 2 {
+			if _, _, err := r.updateCertificate(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Fatalf("the error is %v, expected %q", err, expected)
+			}
+		}
+	}
+	requireFailures("returned a bad certificate")
+	verifier = nil
+	testutil.RequireNoError(t, os.Mkdir(r.findPath(PlainFile), 0o755))
+	requireFailures("is a directory")
+	testutil.RequireNoError(t, os.Remove(r.findPath(PlainFile)))
+	_, _, err := r.updateCertificate(t.Context())
+	testutil.RequireNoError(t, err)
+	if runAndLoad(t, config); orderCount.Load() != 1 {
+		t.Errorf("%d certificates were ordered, expected 1", orderCount.Load())
+	}
+}
+
+func TestDaemonWithACertificateOutlastsProblemsWithOtherFiles(t *testing.T) {
+	config, _ := startServer(t, nil)
+	runAndLoad(t, config)
+	lock := testutil.Must(exclusive.LockDirectory(config.OutputDirectory))
+	config.Timeout = time.Millisecond
+	if message := runDaemonUntilRetry(t, config); !strings.Contains(message, exclusive.ErrLocked.Error()) {
+		t.Errorf("the daemon reports %q, expected the lock", message)
+	}
+	testutil.RequireNoError(t, errors.Join(lock.Close(), os.Chmod(filepath.Join(config.OutputDirectory, KeyFile), 0o660)))
+	if message := runDaemonUntilRetry(t, config); !strings.Contains(message, "certificate key") {
+		t.Errorf("the daemon reports %q, expected the key's mode", message)
+	}
+}
+
+func TestCorruptCertificateOrStateCausesARenewal(t *testing.T) {
+	config, _ := startServer(t, nil)
+	previous := runAndLoad(t, config)
+	for file, content := range map[string]string{StandaloneFile: "", orderFile: `{"version": 1}}`} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(config.OutputDirectory, file), []byte(content), 0o644))
+		renewed := runAndLoad(t, config)
+		if renewed.Leaf.Equal(previous.Leaf) {
+			t.Errorf("a corrupt %s has caused no renewal", file)
+		}
+		previous = renewed
+	}
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(config.OutputDirectory, orderFile), []byte(`{"version": 2}`), 0o644))
+	expectFailure(t, config, "version is 2")
+	testutil.RequireNoError(t, os.Rename(filepath.Join(config.OutputDirectory, KeyFile), filepath.Join(config.OutputDirectory, StandaloneFile)))
+	expectFailure(t, config, "has a private key")
+}
+
+func TestOverlappingRunsExecuteTheHookOnce(t *testing.T) {
+	r := &requester{Config: Config{OutputDirectory: t.TempDir(), DeployHook: `echo >> "$MTCA_DIRECTORY/log"; sleep 0.5`, Timeout: time.Minute}}
+	testutil.RequireNoError(t, os.WriteFile(r.findPath(deployPendingFile), nil, 0o644))
+	other := make(chan error)
+	go func() { other <- r.runDeployHook(t.Context()) }()
+	if err := errors.Join(r.runDeployHook(t.Context()), <-other); err != nil || len(testutil.Must(os.ReadFile(r.findPath("log")))) != 1 {
+		t.Errorf("the hook did not run exactly once; error %v", err)
+	}
+}
+
+func TestDeployHookRunsAfterTheReaderOfTheOutputHasExited(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	testutil.RequireNoError(t, errors.Join(err, reader.Close()))
+	defer writer.Close()
+	r := &requester{Config: Config{OutputDirectory: t.TempDir(), DeployHook: "echo deployed", Timeout: time.Minute, Output: writer}}
+	testutil.RequireNoError(t, os.WriteFile(r.findPath(deployPendingFile), nil, 0o644))
+	testutil.RequireNoError(t, r.runDeployHook(t.Context()))
+}
+
+func TestTaskIsDueOnceEitherClockReachesItsTime(t *testing.T) {
+	// Package time cannot change one reading of a Time alone. Its first word has the wall clock's seconds from bit 30.
+	shiftWallClock := func(value time.Time, seconds int64) time.Time {
+		*(*int64)(unsafe.Pointer(&value)) += seconds << 30
+		return value
+	}
+	for name, dueTime := range map[string]time.Time{
+		"forward step": shiftWallClock(time.Now().Add(time.Hour), -7200), "backward step": shiftWallClock(time.Now(), 7200),
+	} {
+		if remaining := computeRemainingTime(dueTime); remaining > 0 {
+			t.Errorf("after a %s the task is due in %v, expected now", name, remaining)
+		}
+	}
+}
+
+func TestFailedRenewalDoesNotKeepARevokedPredecessor(t *testing.T) {
+	var isFailing atomic.Bool
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		switch {
+		case isFailing.Load() && isRenewalInfoRequest(request):
+			writeEndedWindow(writer)
+		case isFailing.Load() && strings.Contains(peekPayload(request), `"identifiers"`):
+			writeProblem(writer, http.StatusForbidden, acme.Unauthorized, "no new orders")
+		default:
+			next.ServeHTTP(writer, request)
+		}
+	})
+	runAndLoad(t, config)
+	testutil.RequireNoError(t, os.Link(filepath.Join(config.OutputDirectory, StandaloneFile), filepath.Join(config.OutputDirectory, LandmarkFile)))
+	config.Force = true
+	runAndLoad(t, config)
+	previousPath := filepath.Join(config.OutputDirectory, PreviousLandmarkFile)
+	testutil.Must(os.Stat(previousPath))
+	isFailing.Store(true)
+	expectFailure(t, config, "no new orders")
+	if _, err := os.Stat(previousPath); err == nil {
+		t.Errorf("%s is kept", PreviousLandmarkFile)
 	}
 }

@@ -40,17 +40,29 @@ func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) e
 		files[PlainFile] = plain
 	}
 	hasSameSerial := func(other *x509.Certificate) bool { return other.SerialNumber.Cmp(leaf.SerialNumber) == 0 }
-	// A server moves the renewal window of a certificate that it has revoked, or is about to revoke.
-	hasSameWindow := func(previous *x509.Certificate) bool {
-		info, _, err := r.fetchRenewalInfo(ctx, formatCertificateID(previous))
-		return err != nil || info.SuggestedWindow.Start.Unix() == state.PreviousWindowStart
-	}
 	r.removeStaleFile(files, state, LandmarkFile, hasSameSerial)
-	r.removeStaleFile(files, state, PreviousLandmarkFile, hasSameWindow)
+	r.removeStaleFile(files, state, PreviousLandmarkFile, func(previous *x509.Certificate) bool { return !r.hasMovedWindow(ctx, previous, state) })
 	if len(files) == 0 {
 		return nil
 	}
 	return r.saveFiles(files)
+}
+
+// hasMovedWindow reports whether the renewal window of the certificate in PreviousLandmarkFile differs from that in state.
+// A server moves the window of a certificate that it has revoked, or is about to revoke.
+func (r *requester) hasMovedWindow(ctx context.Context, previous *x509.Certificate, state *orderState) bool {
+	info, _, err := r.fetchRenewalInfo(ctx, formatCertificateID(previous))
+	return err == nil && info.SuggestedWindow.Start.Unix() != state.PreviousWindowStart
+}
+
+// removeRevokedPredecessor is the part of repairDerivedFiles that must not wait for a renewal that fails.
+func (r *requester) removeRevokedPredecessor(ctx context.Context, state *orderState) error {
+	previous, err := r.loadLeaf(PreviousLandmarkFile)
+	if err != nil || state.PreviousWindowStart == 0 || !r.hasMovedWindow(ctx, previous, state) {
+		return nil //nolint:nilerr // No server sends a file that it cannot load.
+	}
+	fmt.Fprintf(r.Output, "Removing %s, which is revoked.\n", r.findPath(PreviousLandmarkFile))
+	return r.saveFiles(durablefile.Set{PreviousLandmarkFile: nil})
 }
 
 // removeStaleFile adds the removal of file to files, unless it contains a certificate for the current names and key, which isCurrent accepts.

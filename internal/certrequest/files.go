@@ -81,10 +81,13 @@ func (s *orderState) encodeFile() (*durablefile.File, error) {
 	return newPublicFile(append(encoded, '\n')), err
 }
 
-// readOrderState returns the zero value if there is no file.
+// readOrderState returns the zero value, which causes a renewal, if the file is missing or corrupt.
 func readOrderState(path string) (orderState, error) {
 	state, err := inputfile.Load(path, func(data []byte) (state orderState, err error) {
-		if err = json.Unmarshal(data, &state); err == nil && state.Version != orderVersion {
+		if json.Unmarshal(data, &state) != nil && state.Version <= orderVersion || state.Version == 0 {
+			return orderState{}, nil
+		}
+		if state.Version != orderVersion {
 			err = fmt.Errorf("version is %d, expected %d", state.Version, orderVersion)
 		}
 		return state, err
@@ -125,13 +128,11 @@ func (r *requester) saveFiles(files durablefile.Set) error {
 	if r.DeployHook != "" {
 		files[deployPendingFile] = newPublicFile(nil)
 	}
-	if err := durablefile.WriteSet(r.OutputDirectory, files); err != nil {
-		return err
-	}
+	err := durablefile.WriteSet(r.OutputDirectory, files)
 	if r.OnChange != nil {
-		r.OnChange()
+		r.OnChange() // An error may have followed the change.
 	}
-	return nil
+	return err
 }
 
 // saveStandaloneCertificate replaces the certificate, and KeyFile too if r.key is new.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"heliotrope.example/mtca/internal/brokenpipe"
 )
 
 // hookOutputTimeout bounds the wait for a hook's output, which a server that it started may keep open.
@@ -20,7 +22,11 @@ const hookOutputTimeout = time.Second
 // runDeployHook runs DeployHook if it has not succeeded since the last change, in this or an earlier process.
 // The files do not change while it runs.
 func (r *requester) runDeployHook(ctx context.Context) error {
-	if _, err := os.Stat(r.findPath(deployPendingFile)); r.DeployHook == "" || errors.Is(err, fs.ErrNotExist) {
+	isPending := func() bool {
+		_, err := os.Stat(r.findPath(deployPendingFile))
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	if r.DeployHook == "" || !isPending() {
 		return nil
 	}
 	directory, err := filepath.Abs(r.OutputDirectory)
@@ -31,10 +37,14 @@ func (r *requester) runDeployHook(ctx context.Context) error {
 	defer cancel()
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", r.DeployHook)
 	command.Env = append(os.Environ(), "MTCA_DIRECTORY="+directory, "MTCA_NAMES="+strings.Join(r.Names, " "))
-	command.Stdout, command.Stderr, command.WaitDelay = r.Output, r.Output, hookOutputTimeout
+	output := brokenpipe.SelectChildOutput(r.Output)
+	command.Stdout, command.Stderr, command.WaitDelay = output, output, hookOutputTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	return r.runLocked(ctx, func() error {
+		if !isPending() { // Another run's hook has succeeded during the wait for the lock.
+			return nil
+		}
 		if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 			return fmt.Errorf("deploy hook %q: %w", r.DeployHook, cmp.Or(context.Cause(ctx), err))
 		}

@@ -20,7 +20,67 @@ import (
 // acceptedMediaTypes prefers the form with trust anchor IDs, by which a TLS server selects a certificate.
 const acceptedMediaTypes = acme.MediaTypeChainWithProperties + ", " + acme.MediaTypeChain + ";q=0.5"
 
+// unsavedOrder is a valid order. After a failure to download, verify or save its certificate, a daemon tries that again
+// instead of ordering another one, which would fail alike and use up the CA's rate limit.
+type unsavedOrder struct {
+	*acmeclient.Order
+	// key is that of the certificate, and loadedKey the result of loadCertificateKey before the order.
+	key, loadedKey certificateKey
+	// isResumed means that the certificate is from an earlier attempt, and may be outdated.
+	isResumed bool
+	// discardTime ends the attempts, because the CA or the verifier may never accept this order.
+	discardTime time.Time
+}
+
+// isUsable reports whether u, which may be nil, is worth another attempt after loadCertificateKey has returned loadedKey.
+func (u *unsavedOrder) isUsable(loadedKey certificateKey) bool {
+	return u != nil && computeRemainingTime(u.discardTime) > 0 &&
+		(loadedKey.isNew && u.loadedKey.isNew || bytes.Equal(loadedKey.publicKeyInfo, u.loadedKey.publicKeyInfo))
+}
+
+// obtainCertificate saves the certificate of r.unsaved, or else of a new order.
 func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
+	if r.unsaved.isUsable(r.key) {
+		r.key, r.unsaved.isResumed = r.unsaved.key, true
+	} else if err := r.completeOrder(ctx, saved); err != nil {
+		return nil, err
+	}
+	order := r.unsaved
+	r.client.Retry = true // An abandoned order would waste its certificate.
+	download, err := r.client.DownloadCertificate(ctx, r.account, order.Certificate, acceptedMediaTypes)
+	if err != nil {
+		if !isTransient(err) {
+			r.unsaved = nil
+		}
+		return nil, err
+	}
+	leaf, err := r.checkDownload(download.PEM)
+	if order.isResumed && leaf != nil {
+		saved.replaces = formatCertificateID(leaf)
+		if isOutdated, err := r.isResumedCertificateOutdated(ctx, leaf, saved.replaces); err != nil {
+			return nil, err
+		} else if isOutdated {
+			r.unsaved, r.key = nil, order.loadedKey
+			return r.obtainCertificate(ctx, saved)
+		}
+	}
+	if err == nil && r.Verifier != nil {
+		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
+	}
+	order.discardTime = leaf.NotAfter // Only the output directory can fail now, and no other order would help.
+	return r.saveDownload(download, leaf, saved)
+}
+
+// completeOrder creates, validates and finalizes an order, and sets r.unsaved.
+func (r *requester) completeOrder(ctx context.Context, saved assessment) error {
+	if computeRemainingTime(r.earliestRenewal) > 0 {
+		return fmt.Errorf("%s has no usable certificate, but the last order was so recent that the next waits until %s",
+			r.OutputDirectory, r.earliestRenewal.Format(time.RFC3339))
+	}
+	loadedKey := r.key
 	request := acme.OrderRequest{Profile: r.Profile}
 	if !saved.isChanged { // A replacement waits while the shard of the old certificate is down.
 		request.Replaces = saved.replaces
@@ -41,13 +101,13 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		order, err = r.createOrder(ctx, request)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.client.Retry = true // An abandoned order would waste its validations or its certificate.
 	wasFinalized := order.Status == acme.StatusProcessing || order.Status == acme.StatusValid
 	if err := r.client.Authorize(ctx, r.account, order, r.Solver); err != nil {
 		r.printPersistentRecords(request.Identifiers)
-		return nil, err
+		return err
 	}
 	if err = r.finalizeOrder(ctx, order, &template); isCompromiseReport(err) {
 		fmt.Fprintf(r.Output, "Replacing %s, and keeping it as replaced-key-*.pem: %v\n", r.findPath(KeyFile), err)
@@ -56,27 +116,19 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		}
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	download, err := r.client.DownloadCertificate(ctx, r.account, order.Certificate, acceptedMediaTypes)
-	if err != nil {
-		return nil, err
+	if !wasFinalized {
+		r.earliestRenewal = time.Now().Add(min(minRenewalInterval, r.CheckInterval))
 	}
-	leaf, err := r.checkDownload(download.PEM)
-	if wasFinalized && leaf != nil {
-		saved.replaces = formatCertificateID(leaf)
-		if isOutdated, err := r.isResumedCertificateOutdated(ctx, leaf, saved.replaces); err != nil {
-			return nil, err
-		} else if isOutdated {
-			return r.obtainCertificate(ctx, saved)
-		}
+	r.unsaved = &unsavedOrder{
+		Order: order, key: r.key, loadedKey: loadedKey, isResumed: wasFinalized, discardTime: time.Now().Add(max(minRenewalInterval, r.CheckInterval)),
 	}
-	if err == nil && r.Verifier != nil {
-		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
-	}
+	return nil
+}
+
+// saveDownload saves the certificate leaf as the successor of the one that saved describes.
+func (r *requester) saveDownload(download acmeclient.Download, leaf *x509.Certificate, saved assessment) (*orderState, error) {
 	state := orderState{
 		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
 		LandmarkURL: download.OptionalAlternateURL, PreviousWindowStart: saved.windowStart,
@@ -103,6 +155,9 @@ func (r *requester) finalizeOrder(ctx context.Context, order *acmeclient.Order, 
 func (r *requester) isResumedCertificateOutdated(ctx context.Context, leaf *x509.Certificate, id string) (bool, error) {
 	if !bytes.Equal(leaf.RawSubjectPublicKeyInfo, r.key.publicKeyInfo) {
 		return true, nil
+	}
+	if r.client.Directory.RenewalInfo == "" {
+		return leaf.NotAfter.Before(time.Now()), nil
 	}
 	info, _, err := r.fetchRenewalInfoWith(ctx, id, r.client.SendWithRetries)
 	return err == nil && info.SuggestedWindow.End.Before(time.Now()), err

@@ -1,6 +1,7 @@
 package certrequest
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/json/v2"
@@ -14,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/inputfile"
 )
 
 const (
@@ -71,7 +73,7 @@ func (r *requester) assessCertificate(ctx context.Context, leaf *x509.Certificat
 			result.replaces, result.isChanged = id, !isUnchanged
 		}
 	}
-	if result.renewalTime.Before(r.earliestRenewal) {
+	if computeRemainingTime(r.earliestRenewal) > 0 && result.renewalTime.Before(r.earliestRenewal) {
 		result.renewalTime = r.earliestRenewal
 	}
 	if isUnchanged && !r.Force && now.Before(result.renewalTime) {
@@ -105,8 +107,8 @@ func (r *requester) recordWindow(ctx context.Context, state *orderState) error {
 	return durablefile.Write(r.findPath(orderFile), file.Content, file.Mode) // No server needs to be told.
 }
 
-// readReplaceableCertificate returns nil if there is no certificate. Without Force, an unreadable one, or one for other
-// names, is an error.
+// readReplaceableCertificate returns nil if the certificate is missing or corrupt. Without Force, an unreadable
+// file, or a certificate for other names, is an error.
 func (r *requester) readReplaceableCertificate() (*x509.Certificate, orderState, error) {
 	leaf, state, err := r.readSavedCertificate()
 	switch {
@@ -120,10 +122,18 @@ func (r *requester) readReplaceableCertificate() (*x509.Certificate, orderState,
 
 func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error) {
 	path := r.findPath(StandaloneFile)
-	leaf, err := r.loadLeaf(StandaloneFile)
+	contents, err := inputfile.Read(path)
 	if err != nil {
 		return nil, orderState{}, err
 	}
+	certificates, err := acmeclient.ParseCertificates(contents)
+	if err != nil && bytes.Contains(contents, []byte("PRIVATE KEY")) { // It may be the only copy.
+		return nil, orderState{}, fmt.Errorf("%s has a private key and no usable certificate: %w", path, err)
+	} else if err != nil {
+		fmt.Fprintf(r.Output, "%s is corrupt, and will be replaced: %v\n", path, err)
+		return nil, orderState{}, nil
+	}
+	leaf := certificates[0]
 	if err := acmeclient.CheckCertificate(leaf, r.Names, leaf.RawSubjectPublicKeyInfo); err != nil {
 		return nil, orderState{}, fmt.Errorf("%s: %w", path, err)
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	KeyType string
 	// Verifier, if not nil, must accept the standalone certificate before it is saved.
 	Verifier *verify.Verifier
+	// LoadInputs, if not nil, precedes each check of the certificate, and updates Transport, ExternalAccount and Verifier from their files.
+	LoadInputs func(*Config) error
 	// Force replaces, once, a certificate that is not due for renewal.
 	Force bool
 	// Wait makes Run return only when it has the landmark-relative certificate.
@@ -64,8 +66,10 @@ type requester struct {
 	key     certificateKey
 	// hasCertificate means that the directory had a certificate for Names at some time.
 	hasCertificate bool
-	// earliestRenewal keeps a daemon from ordering in a loop when every new certificate is due at once.
+	// earliestRenewal keeps a daemon from ordering in a loop when every new certificate is due or unusable at once.
 	earliestRenewal time.Time
+	// unsaved is the last order, if it is valid but its certificate was not saved. Otherwise it is nil.
+	unsaved *unsavedOrder
 }
 
 func newRequester(config Config) *requester {
@@ -100,6 +104,12 @@ func Run(ctx context.Context, config Config) error {
 func (r *requester) updateCertificate(ctx context.Context) (saved assessment, state *orderState, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
+	if r.LoadInputs != nil {
+		if err := r.LoadInputs(&r.Config); err != nil {
+			return saved, nil, err
+		}
+		r.client.Transport = r.Transport
+	}
 	err := r.runLocked(ctx, func() (err error) {
 		if r.key, err = loadCertificateKey(r.findPath(KeyFile), r.KeyType); err != nil {
 			return fmt.Errorf("certificate key: %w", err)
@@ -114,14 +124,23 @@ func (r *requester) updateCertificate(ctx context.Context) (saved assessment, st
 		}
 		saved = r.assessCertificate(ctx, leaf, savedState)
 		if state = saved.current; state == nil {
+			removalErr := r.removeRevokedPredecessor(ctx, &savedState)
 			if state, err = r.obtainCertificate(ctx, saved); err != nil {
-				return err
+				return errors.Join(err, removalErr)
 			}
 			r.Force, r.hasCertificate = false, true
 		}
+		r.unsaved = nil
 		return errors.Join(r.repairDerivedFiles(ctx, state), r.recordWindow(ctx, state))
 	})
 	return saved, state, err
+}
+
+// HasCertificate reports whether the output directory has a certificate for the names of config.
+func HasCertificate(config Config) bool {
+	r := newRequester(config)
+	leaf, err := r.loadLeaf(StandaloneFile)
+	return err == nil && acmeclient.CheckCertificate(leaf, r.Names, leaf.RawSubjectPublicKeyInfo) == nil
 }
 
 // connect loads or creates the account key and registers the account.

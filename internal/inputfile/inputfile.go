@@ -33,6 +33,12 @@ func readFile(path string, sizeLimit int) ([]byte, error) {
 	return readAll(file, path, sizeLimit)
 }
 
+// IsStream reports whether path is a pipe or device, which a program cannot read again.
+func IsStream(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.Mode().IsRegular() && !info.IsDir()
+}
+
 // ReadAll is Read for an open file, which errors call name.
 func ReadAll(file io.Reader, name string) ([]byte, error) { return readAll(file, name, MaxSize) }
 

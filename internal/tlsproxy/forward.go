@@ -35,6 +35,7 @@ func newForwarder(upstream *url.URL, timeout time.Duration, logger *log.Logger) 
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = upstream.Scheme, upstream.Host
+			request.Out.URL.RawPath = escapeRawPath(request.In.URL.RawPath)
 			request.Out.URL.RawQuery = request.In.URL.RawQuery // Only the upstream interprets it.
 			for name := range request.Out.Header {
 				if isForwardingHeader(name) {
@@ -68,9 +69,49 @@ func newForwarder(upstream *url.URL, timeout time.Duration, logger *log.Logger) 
 			http.Error(writer, "this is no forward proxy", http.StatusMethodNotAllowed)
 			return
 		}
-		writer.Header()["Content-Type"] = nil // net/http must not guess a type that the upstream omits.
-		proxy.ServeHTTP(writer, request)
+		proxy.ServeHTTP(forwardingWriter{writer, request}, request)
 	})
+}
+
+// forwardingWriter keeps net/http from changing an exchange between the client and the upstream.
+type forwardingWriter struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+// Unwrap serves http.ResponseController.
+func (w forwardingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w forwardingWriter) WriteHeader(status int) {
+	if status < http.StatusOK {
+		if w.request.ProtoAtLeast(1, 1) { // RFC 9110, Section 15.2
+			w.ResponseWriter.WriteHeader(status)
+		}
+		return
+	}
+	if _, hasType := w.Header()["Content-Type"]; !hasType {
+		w.Header()["Content-Type"] = nil // net/http must not guess a type that the upstream omits.
+	}
+	if w.request.ProtoMajor == 1 && !hasBodyEnded(w.request) {
+		// The upstream may still read the body (RFC 9110, Section 7.5), which net/http would discard. If it does not, the rest
+		// must not be taken for another request.
+		_ = http.NewResponseController(w.ResponseWriter).EnableFullDuplex() // HTTP/1 always supports it.
+		w.Header().Set("Connection", "close")
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// escapeRawPath percent-encodes the bytes for which url.URL would ignore its RawPath, and so decode reserved characters such as %2F.
+func escapeRawPath(rawPath string) string {
+	var escaped strings.Builder
+	for _, character := range []byte(rawPath) {
+		if character <= ' ' || character > '~' || strings.IndexByte("\"#<>?\\^`{|}", character) >= 0 {
+			fmt.Fprintf(&escaped, "%%%02X", character)
+		} else {
+			escaped.WriteByte(character)
+		}
+	}
+	return escaped.String()
 }
 
 // isForwardingHeader reports a field that an upstream may trust as its proxy's. CGI and WSGI read _ as -.

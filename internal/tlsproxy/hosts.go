@@ -50,6 +50,7 @@ func (h *hostSet) restrictHandler(next http.Handler) http.Handler {
 func newRedirector(port int) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		target := *request.URL
+		target.RawPath = escapeRawPath(target.RawPath)
 		target.Scheme, target.Host = "https", strings.TrimSuffix(net.JoinHostPort(getHostname(request), strconv.Itoa(port)), ":443")
 		http.Redirect(writer, request, target.String(), http.StatusPermanentRedirect)
 	})

@@ -160,3 +160,22 @@ func TestProxyEvictsAnIdleConnectionAtTheLimit(t *testing.T) {
 	}
 	readUntilClosed(t, idle, "")
 }
+
+func TestWriteToASlowSteadyReaderOutlastsTheStallTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 4 * time.Second
+	listener := stallListener{testutil.Must(net.Listen("tcp", "127.0.0.1:0")), timeout}
+	defer listener.Close()
+	reader, writer := dialListener(t, listener), testutil.Must(listener.Accept())
+	defer writer.Close()
+	go func() {
+		for startTime := time.Now(); time.Since(startTime) < timeout*3/2; time.Sleep(timeout / 16) {
+			_, _ = io.CopyN(io.Discard, reader, 64<<10)
+		}
+		_, _ = io.Copy(io.Discard, reader)
+	}()
+	for range 2048 {
+		_, err := writer.Write(make([]byte, 16<<10))
+		testutil.RequireNoError(t, err)
+	}
+}

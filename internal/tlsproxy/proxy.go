@@ -5,6 +5,7 @@ package tlsproxy
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"io/fs"
@@ -69,7 +70,7 @@ func runWithLimits(ctx context.Context, config Config, limits clientLimits) erro
 	}
 	config.Request.OnChange = func() {
 		if err := selector.Reload(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			logger.Printf("Cannot load the certificate: %v", err)
+			logger.Printf("Cannot load a certificate: %v", err)
 		}
 	}
 	config.Request.OnChange()
@@ -124,24 +125,27 @@ func runServer(ctx context.Context, group *errgroup.Group, server *http.Server, 
 	})
 }
 
-// newTLSConfig resumes a session only while the certificate is the same. A client checks a resumed session against the
-// certificate of its first handshake, and would fail after that was revoked and replaced.
+// newTLSConfig resumes a session only while the same certificates are loaded. A client checks a resumed
+// session against the certificate of its first handshake, and would fail after that was revoked and removed.
 func newTLSConfig(selector *mtctls.FileSelector) *tls.Config {
 	config := &tls.Config{GetCertificate: selector.GetCertificate, NextProtos: []string{"h2", "http/1.1", "http/1.0"}, MinVersion: tls.VersionTLS12}
-	getSerial := func() []byte {
-		certificate, err := selector.GetCertificate(&tls.ClientHelloInfo{}) // the newest standalone one
-		if err != nil {
-			return nil
+	// Serial numbers repeat among CAs. Both forms of a certificate have the same TBSCertificate.
+	hashCertificates := func() (hashes [][]byte) {
+		_, _ = selector.GetCertificate(&tls.ClientHelloInfo{}) // It loads changed files.
+		for _, credential := range selector.ListCredentials() {
+			hash := sha256.Sum256(credential.Certificate.Leaf.RawTBSCertificate)
+			hashes = append(hashes, hash[:])
 		}
-		return certificate.Leaf.SerialNumber.Bytes()
+		slices.SortFunc(hashes, bytes.Compare)
+		return slices.CompactFunc(hashes, bytes.Equal)
 	}
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		session.Extra = [][]byte{getSerial()}
+		session.Extra = hashCertificates()
 		return config.EncryptTicket(state, session)
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
 		session, err := config.DecryptTicket(ticket, state)
-		if session == nil || !slices.EqualFunc(session.Extra, [][]byte{getSerial()}, bytes.Equal) {
+		if session == nil || !slices.EqualFunc(session.Extra, hashCertificates(), bytes.Equal) {
 			return nil, err
 		}
 		return session, nil

@@ -2,6 +2,7 @@ package tlsproxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -198,6 +199,29 @@ func TestProxyResumesSessionsOnlyWithTheSameCertificate(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestProxyDoesNotResumeTheSessionOfARemovedCertificate(t *testing.T) {
+	p := startProxy(t, testTimeout, http.NotFoundHandler())
+	p.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	// The newest certificate stays the same. It is for another name, so clients get the previous one.
+	issueCertificate := func(name string, age time.Duration) []byte {
+		return p.log.BuildStandalone(p.log.Append(p.ca.NewEntry(name, time.Now().Add(-age))))
+	}
+	p.writeFile(t, certrequest.LandmarkFile, issueCertificate("other.example", 0))
+	previous := issueCertificate(testName, time.Minute)
+	p.writeFile(t, certrequest.PreviousLandmarkFile, previous)
+	waitForCertificate := func(isPrevious bool) {
+		testutil.WaitUntil(t, testTimeout, func() error {
+			if response, _ := p.sendRequest(t, p.newRequest(http.MethodGet, "/", nil), false); bytes.Equal(response.TLS.PeerCertificates[0].Raw, previous) != isPrevious {
+				return fmt.Errorf("the connection has another certificate; DidResume is %v", response.TLS.DidResume)
+			}
+			return nil
+		})
+	}
+	waitForCertificate(true)
+	testutil.RequireNoError(t, os.Remove(filepath.Join(p.Request.OutputDirectory, certrequest.PreviousLandmarkFile)))
+	waitForCertificate(false)
 }
 
 func TestProxyServesAClientThatNegotiatesHTTP10(t *testing.T) {

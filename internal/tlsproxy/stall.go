@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// stallListener returns connections whose writes fail after timeout.
+// stallListener returns connections whose writes fail after timeout without progress.
 type stallListener struct {
 	net.Listener
 	timeout time.Duration
@@ -31,11 +31,23 @@ type stallConn struct {
 	timeout time.Duration
 }
 
-func (c stallConn) Write(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
-		return 0, err
+// writeAttemptCount is the number of attempts that one timeout is divided into. Linux wakes a blocked writer only when a third
+// of a send buffer of up to 4 MiB is free, but a new attempt uses any free space.
+const writeAttemptCount = 8
+
+func (c stallConn) Write(data []byte) (totalCount int, _ error) {
+	for stalledCount := 1; ; stalledCount++ {
+		if err := c.SetWriteDeadline(time.Now().Add(c.timeout / writeAttemptCount)); err != nil {
+			return totalCount, err
+		}
+		count, err := c.TCPConn.Write(data[totalCount:])
+		if totalCount += count; count > 0 {
+			stalledCount = 0
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || stalledCount == writeAttemptCount {
+			return totalCount, err
+		}
 	}
-	return c.TCPConn.Write(data)
 }
 
 type stallBodyKey struct{}
@@ -55,12 +67,20 @@ func limitStalls(next http.Handler, timeout time.Duration) http.Handler {
 		request = request.WithContext(context.WithValue(request.Context(), stallBodyKey{}, body))
 		request.Body = body
 		next.ServeHTTP(writer, request)
+		if request.ProtoMajor == 1 && !hasBodyEnded(request) && !body.hasTimedOut.Load() { // net/http still reads up to 256 KiB of it.
+			body.setDeadline(time.Now().Add(timeout))
+		}
 	})
 }
 
 // hasBodyTimedOut reports whether the client stalled in the body of a request that passed limitStalls.
 func hasBodyTimedOut(request *http.Request) bool {
 	return request.Context().Value(stallBodyKey{}).(*stallBody).hasTimedOut.Load()
+}
+
+// hasBodyEnded reports whether the whole body, if any, of a request that passed limitStalls has been read.
+func hasBodyEnded(request *http.Request) bool {
+	return request.ContentLength == 0 || request.Context().Value(stallBodyKey{}).(*stallBody).hasEnded.Load()
 }
 
 // stallBody is a request body whose reads fail after timeout.
@@ -70,21 +90,21 @@ type stallBody struct {
 	hasTimedOut atomic.Bool
 	// hasEnded serves the transport's check for extra bytes, which may come after net/http has closed the body for the
 	// response. An error there would abort that response.
-	hasEnded bool
+	hasEnded atomic.Bool
 	mutex    sync.Mutex
 	// controller is nil once the handler has returned. The transport may still read then.
 	controller *http.ResponseController
 }
 
 func (b *stallBody) Read(buffer []byte) (int, error) {
-	if b.hasEnded {
+	if b.hasEnded.Load() {
 		return 0, io.EOF
 	}
 	b.setDeadline(time.Now().Add(b.timeout))
 	count, err := b.ReadCloser.Read(buffer)
-	b.hasEnded = errors.Is(err, io.EOF)
+	b.hasEnded.Store(errors.Is(err, io.EOF))
 	switch {
-	case err == nil || b.hasEnded:
+	case err == nil || b.hasEnded.Load():
 		b.setDeadline(time.Time{})
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		b.hasTimedOut.Store(true)

@@ -1,0 +1,63 @@
+package tlsproxy
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func (p *testProxy) dialTLS(t *testing.T) net.Conn {
+	return tls.Client(dialListener(t, p.HTTPSListener), p.tlsConfig)
+}
+
+func TestUploadContinuesAfterAnEarlyResponse(t *testing.T) {
+	p := startProxy(t, testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		controller := http.NewResponseController(writer)
+		_ = controller.EnableFullDuplex()
+		_ = controller.Flush()
+		_, _ = io.Copy(writer, request.Body)
+	}))
+	conn := p.dialTLS(t)
+	testutil.Must(io.WriteString(conn, "POST / HTTP/1.1\r\n"+hostField+"Content-Length: 12\r\n\r\nfirst"))
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	testutil.Must(io.WriteString(conn, " second"))
+	if body, err := io.ReadAll(response.Body); string(body) != "first second" || !response.Close {
+		t.Errorf("the upstream read %q, error %v, and Close is %v; expected both parts and a closed connection", body, err, response.Close)
+	}
+}
+
+func TestReservedCharactersOfAPathStayEncoded(t *testing.T) {
+	p := startProxy(t, testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.RequestURI) }))
+	for target, expected := range map[string]string{
+		"/a%2Fb/user|42": "/a%2Fb/user%7C42", "//x%2F..%2Fy/{é}[1]": "//x%2F..%2Fy/%7B%C3%A9%7D[1]", "/%2f\"#<>\\^`!'()*": "/%2f%22%23%3C%3E%5C%5E%60!'()*",
+	} {
+		for _, conn := range []net.Conn{p.dialTLS(t), dialListener(t, p.HTTPListener)} { // The second redirects.
+			if response := readUntilClosed(t, conn, "GET "+target+" HTTP/1.0\r\n"+hostField+"\r\n"); !strings.Contains(response, expected) {
+				t.Errorf("the response for %s is %q, expected %s", target, response, expected)
+			}
+		}
+	}
+}
+
+func TestInterimResponseReachesOnlyHTTP11Clients(t *testing.T) {
+	p := startProxy(t, testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusEarlyHints)
+		writer.Header()["Content-Type"] = nil
+		fmt.Fprint(writer, "<html>")
+	}))
+	for protocol, expected := range map[string]string{"HTTP/1.0": "HTTP/1.0 200", "HTTP/1.1": "HTTP/1.1 103"} {
+		response := readUntilClosed(t, p.dialTLS(t), "GET / "+protocol+"\r\n"+hostField+"Connection: close\r\n\r\n")
+		if !strings.HasPrefix(response, expected) || strings.Contains(response, "Content-Type") {
+			t.Errorf("the response is %q, expected the prefix %q and no type", response, expected)
+		}
+	}
+}
