@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
+	"heliotrope.example/mtca/internal/brokenpipe"
 	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/monitor"
 	"heliotrope.example/mtca/mtc"
@@ -23,13 +26,13 @@ type monitorCommand struct {
 	Once        bool              `help:"Audit up to the current checkpoints and exit, with 1 if there was a problem."`
 	Interval    time.Duration     `default:"10s" help:"Pause between two passes over a source."`
 	MaxLag      time.Duration     `default:"5m" help:"How long a source may lack entries that another has."`
-	StartIndex  uint64            `placeholder:"N" help:"Skip the entries below this index, such as pruned ones."`
+	StartIndex  uint64            `placeholder:"N" help:"Skip the entries below this index."`
 	Concurrency uint8             `default:"64" help:"Entry bundles to read from each source at once. A source yields at most 256 times this many entries per round trip."`
 	JSON        bool              `help:"Print one JSON object per event."`
 }
 
 func (*monitorCommand) Help() string {
-	return `Downloads the log from the CA and from every mirror, recomputes all hashes, and reports forks, corrupt or withheld data, lagging sources and certificates for watched domains. It follows every CA of the trust configuration, and a reserve CA from its first checkpoint; --log-url and --start-index concern the first.
+	return `Downloads the log from the CA and from every mirror, recomputes all hashes, and reports forks, corrupt or withheld data, lagging sources and certificates for watched domains. It follows every CA of the trust configuration, also after a change of that file, and a reserve CA from its activation. --log-url and --start-index concern the first CA, and stay with it when it retires.
 
 Examples:
 
@@ -38,7 +41,12 @@ Examples:
 }
 
 func (c *monitorCommand) Run(ctx context.Context) error {
-	config, err := c.buildConfig()
+	brokenpipe.Ignore() // An event that cannot be printed stops the monitor with an error, and is repeated in the next run.
+	trust, err := verify.LoadTrust(c.Trust)
+	if err != nil {
+		return usageError{err}
+	}
+	config, err := c.buildConfig(trust)
 	if err != nil {
 		return usageError{err}
 	}
@@ -66,7 +74,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(1 << 30)
 	if !c.Once {
-		if err := auditors.Run(ctx, c.Interval); ctx.Err() == nil {
+		if err := c.followTrust(ctx, auditors, trust, config.Flush); ctx.Err() == nil {
 			return err
 		}
 		return nil // stopped by a signal
@@ -78,7 +86,28 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *monitorCommand) buildConfig() (monitor.Config, error) {
+// followTrust runs auditors, and replaces them whenever the trust configuration changes.
+func (c *monitorCommand) followTrust(ctx context.Context, auditors monitor.Group, trust *verify.Trust, flush func() error) (err error) {
+	for {
+		if trust, err = auditors.RunUntilTrustChanges(ctx, c.Interval, c.Trust, trust, c.printEvent); err != nil {
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "mtca: following the changed trust configuration in %s\n", c.Trust)
+		config, err := c.buildConfig(trust)
+		if err != nil {
+			return err
+		}
+		config.Flush = flush
+		maps.DeleteFunc(config.MirrorURLs, func(id mtc.TrustAnchorID, _ string) bool { // --mirror may name a replaced mirror.
+			return !slices.ContainsFunc(trust.Cosigners, func(cosigner verify.Cosigner) bool { return cosigner.ID == id })
+		})
+		if auditors, err = monitor.NewGroup(config); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *monitorCommand) buildConfig(trust *verify.Trust) (_ monitor.Config, err error) {
 	config := monitor.Config{
 		StateDirectory: c.StateDir, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
 		Concurrency: int(c.Concurrency), Report: c.printEvent,
@@ -88,10 +117,6 @@ func (c *monitorCommand) buildConfig() (monitor.Config, error) {
 	}
 	if c.Interval <= 0 {
 		return config, fmt.Errorf("--interval is %v, expected a positive duration", c.Interval)
-	}
-	trust, err := verify.LoadTrust(c.Trust)
-	if err != nil {
-		return config, err
 	}
 	if config.Policy, err = verify.NewPolicy(trust); err != nil {
 		return config, err

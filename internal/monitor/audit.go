@@ -55,17 +55,25 @@ func (f *follower) auditCopy(ctx context.Context) error {
 		if err := f.monitor.saveState(); err != nil {
 			return err
 		}
-		if errors.Is(auditErr, logclient.ErrNotFound) && f.skipPrunedEntries(ctx) {
+		if errors.Is(auditErr, logclient.ErrNotFound) && f.skipPrunedEntries(ctx, auditErr) {
 			continue
 		}
 		if auditErr != nil {
 			return f.classifyReadError(auditErr)
 		}
 	}
-	if err := cmp.Or(sampleErr, unprovenErr, f.checkLag(ctx)); err != nil {
+	if err := cmp.Or(sampleErr, unprovenErr, f.checkLag(ctx), f.checkStartIndex()); err != nil {
 		return err
 	}
 	f.reportRecovery()
+	return nil
+}
+
+// checkStartIndex returns a problem of the CA if the start index also skips future entries, as one that was meant for another log does.
+func (f *follower) checkStartIndex() error {
+	if size := f.getLatestSize(); f.mirror == nil && size < f.startIndex {
+		return &problem{kind: KindGap, err: fmt.Errorf("the start index is %d, but the log has only %d entries, so no new entry is audited", f.startIndex, size)}
+	}
 	return nil
 }
 

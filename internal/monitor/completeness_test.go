@@ -3,6 +3,8 @@ package monitor
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -64,7 +66,7 @@ func TestEverySpellingOfAnAddressIsWatched(t *testing.T) {
 func TestSkippedEntriesAreAuditedWithoutTheStartIndex(t *testing.T) {
 	f := newFixture(t)
 	f.config.StartIndex = 1005
-	f.checkProblems()
+	f.checkProblems("gap at ca") // The index is beyond the log.
 	index := f.log.Append(f.ca.NewEntry("watched.example", time.Now()))
 	f.publishEverywhere(f.log)
 	f.config.StartIndex = 0
@@ -362,4 +364,83 @@ func TestReaderWithoutALaterLogCountsAsLagging(t *testing.T) {
 	f.checkProblems()
 	f.config.MaxLag = 0
 	f.checkProblems("lagging at ca")
+}
+
+// pruneEntries makes all sources respond with status 410 for the tiles and bundles below bundleCount.
+func (f *fixture) pruneEntries(bundleCount int) {
+	startProxy := func(server *testlog.Server) string {
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			for index := range bundleCount {
+				if strings.Contains(request.URL.Path, fmt.Sprintf("/tile/entries/%03d", index)) || strings.Contains(request.URL.Path, fmt.Sprintf("/tile/0/%03d", index)) {
+					writer.WriteHeader(http.StatusGone)
+					return
+				}
+			}
+			server.ServeHTTP(writer, request)
+		}))
+		f.t.Cleanup(proxy.Close)
+		return proxy.URL
+	}
+	f.config.LogURL = startProxy(f.reader) + "/1"
+	for i, mirror := range f.mirrors {
+		f.config.MirrorURLs[f.ca.Mirrors[i].ID()] = startProxy(mirror)
+	}
+}
+
+func TestPrunedLogNeedsNoStartIndex(t *testing.T) {
+	f := newFixture(t)
+	mirrorURLs := maps.Clone(f.config.MirrorURLs)
+	f.pruneEntries(2)
+	f.config.MirrorURLs, f.config.WatchedDomains = nil, []string{"host-7.example", "host-600.example"}
+	f.checkProblems("withheld_tile at ca") // The entries have not expired.
+	f.log.AllocateLandmark(time.Now().AddDate(0, 0, -60))
+	f.publishEverywhere(f.log)
+	if serials := listSerials(f.checkProblems("gap at ca")[KindCertificate]); !slices.Equal(serials, listSerialsOfLog1(600)) {
+		t.Errorf("the run reports %v, expected entry 600", serials)
+	}
+	f.config.MirrorURLs = mirrorURLs
+	if serials := listSerials(f.checkProblems()[KindCertificate]); !slices.Equal(serials, listSerialsOfLog1(7)) {
+		t.Errorf("the run with unpruned mirrors reports %v, expected entry 7", serials)
+	}
+}
+
+func TestPrunedCheckpointNeedsNoStartIndex(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.log.Grow(1000, "example", time.Now().AddDate(0, 0, -60))
+	f.log.AllocateLandmark(time.Now().AddDate(0, 0, -60))
+	f.log.Grow(1, "watched.example", time.Now())
+	f.publishEverywhere(f.log)
+	f.pruneEntries(5)
+	if events := f.runOnce(); len(events[KindCertificate]) != 1 || len(events[KindWithheldTile]) > 0 {
+		t.Fatalf("events are %v, expected one certificate and no withheld tile", events)
+	}
+	f.checkProblems()
+}
+
+func TestListedLogThatNoSourceServesIsAProblem(t *testing.T) {
+	for _, hasLandmark := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasLandmark=", hasLandmark), func(t *testing.T) {
+			f := newFixture(t)
+			next := f.ca.NewLog(2)
+			f.reader.Publish(next, testlog.View{})
+			f.config.MirrorURLs, f.config.MaxLag = nil, time.Nanosecond
+			f.checkProblems() // It is empty.
+			next.Grow(1, "watched.example", time.Now())
+			if hasLandmark {
+				next.AllocateLandmark(time.Now())
+			}
+			f.reader.Publish(next, testlog.View{})
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.HasPrefix(request.URL.Path, "/2/") {
+					http.NotFound(writer, request)
+				} else {
+					f.reader.ServeHTTP(writer, request)
+				}
+			}))
+			defer proxy.Close()
+			f.config.LogURL = proxy.URL + "/1"
+			f.checkProblems("lagging at ca")
+		})
+	}
 }

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -47,7 +46,7 @@ func (f *follower) checkConsistency(ctx context.Context, signed, latest *mtc.Sig
 	if smaller.Size < larger.Size {
 		var err error
 		if evidence, err = retryRequest(ctx, func() (*Evidence, error) { return f.provePrefixAtAnySource(ctx, larger.Checkpoint, smaller.Size) }); err != nil {
-			if errors.Is(err, logclient.ErrNotFound) && smaller.Size <= f.startIndex {
+			if f.isPruned(ctx, smaller.Size, err) {
 				return f.reportGap(smaller)
 			}
 			return f.classifyReadError(fmt.Errorf("no source proves size %d consistent with size %d: %w", smaller.Size, larger.Size, err))

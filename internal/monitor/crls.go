@@ -76,7 +76,7 @@ func (a *statementAuditor) fetchCRLs(ctx context.Context) (*crlSet, error) {
 		if err != nil {
 			return nil, &problem{kind: KindInvalidRevocations, err: fmt.Errorf("CRL %d: %w", partition, err)}
 		}
-		if a.readCAClock().After(nextUpdate) {
+		if time.Now().After(nextUpdate) || a.list.Time.After(nextUpdate) {
 			return nil, &problem{kind: KindLagging, err: fmt.Errorf("CRL %d has the nextUpdate %s, so verifiers reject it", partition, nextUpdate.UTC().Format(time.RFC3339))}
 		}
 	}

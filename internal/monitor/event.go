@@ -27,7 +27,8 @@ const (
 	KindInvalidRevocations Kind = "invalid_revocations" // the revocation list or a CRL is malformed, or omits an unexpired revocation
 	KindLagging            Kind = "lagging"             // a source stays behind for longer than MaxLag, or has lost entries
 	KindUnavailable        Kind = "unavailable"         // a source serves no checkpoint, or only status 429
-	KindGap                Kind = "gap"                 // a checkpoint at or below StartIndex cannot be proven consistent, or pruned entries cannot be audited again
+	KindGap                Kind = "gap"                 // a pruned checkpoint cannot be proven consistent, pruned entries cannot be audited, or StartIndex is beyond the log
+	KindInvalidTrust       Kind = "invalid_trust"       // the trust configuration cannot be read again
 )
 
 // IsProblem reports whether the kind needs an operator's attention.
@@ -41,7 +42,7 @@ type Event struct {
 	Kind Kind      `json:"kind"`
 	// CAID is set if the trust configuration has several CAs.
 	CAID mtc.TrustAnchorID `json:"ca_id,omitzero"`
-	// Source is "ca" or "mirror <ID>".
+	// Source is "ca", "mirror <ID>" or "trust".
 	Source    string `json:"source"`
 	LogNumber uint16 `json:"log_number"`
 	Message   string `json:"message"`

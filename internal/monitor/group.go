@@ -3,43 +3,50 @@ package monitor
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // reserveProbeTimeout bounds the wait for the sources of a reserve CA, whose URL may lead nowhere.
 const reserveProbeTimeout = 5 * time.Second
 
-// Group has a monitor for each CA of a trust configuration. That of a reserve CA starts once any source has a checkpoint of it.
+// Group has a monitor for each CA of a trust configuration. That of a reserve CA starts once it serves a revocation list, or any source has a checkpoint of it.
 type Group []*Monitor
 
-// NewGroup takes the settings for the first CA of config.Policy. Each further CA is followed at the prefix URL in its certificate.
-// Its state is in a subdirectory named by its ID, where it stays when that CA becomes the first.
+// NewGroup takes LogURL and StartIndex for the first CA of config.Policy, unless the state shows that the same value was used
+// for another CA: an unchanged command line must not pass them on to the successor of a retired CA. Every other CA is followed
+// from its first entry, at the prefix URL in its certificate.
 func NewGroup(first Config) (group Group, _ error) {
+	states, err := readStoredStates(first.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
 	cas := first.Policy.ListCAs()
+	firstDirectory := states.selectDirectory(cas[0].CA().ID, true)
+	urlDirectory := states.findOptionDirectory(firstDirectory, func(s *state) bool { return s.LogURLHash == hashURL(first.LogURL) })
+	indexDirectory := states.findOptionDirectory(firstDirectory, func(s *state) bool { return s.hasStartIndex(first.StartIndex) })
 	var reportMutex sync.Mutex
 	for i, policy := range cas {
 		config, ca := first, policy.CA()
-		config.Policy = policy
-		subdirectory := filepath.Join(first.StateDirectory, ca.ID.String())
-		if i > 0 {
+		config.Policy, config.StateDirectory = policy, states.selectDirectory(ca.ID, i == 0)
+		if err := durablefile.CreateDirectory(vfs.Default, config.StateDirectory, 0o755); err != nil {
+			return nil, err
+		}
+		if config.StateDirectory != indexDirectory {
+			config.StartIndex = 0
+		}
+		if config.StateDirectory != urlDirectory {
 			if len(ca.PrefixURLs) == 0 {
 				return nil, fmt.Errorf("the certificate of CA %v has no prefix URL", ca.ID)
 			}
-			if err := os.MkdirAll(subdirectory, 0o755); err != nil {
-				return nil, err
-			}
-			config.LogURL, config.StartIndex = fmt.Sprintf("%s/%d", ca.PrefixURLs[0], ca.MinSerial.LogNumber()), 0
-		}
-		if _, err := os.Stat(subdirectory); err == nil {
-			config.StateDirectory = subdirectory
+			config.LogURL = fmt.Sprintf("%s/%d", ca.PrefixURLs[0], ca.MinSerial.LogNumber())
 		}
 		if len(cas) > 1 {
 			config.Report = func(event Event) error {
@@ -92,9 +99,9 @@ func (g Group) forEachMonitor(ctx context.Context, run func(context.Context, *Mo
 	return runs.Wait()
 }
 
-// isInUse reports whether the CA is active, or its key has signed a checkpoint of the state or of any source. m must not be running.
+// isInUse reports whether the CA is active, or its key has signed a list or checkpoint of the state or of any source. m must not be running.
 func (m *Monitor) isInUse(ctx context.Context) bool {
-	if !m.config.Policy.IsReserve() {
+	if !m.config.Policy.IsReserve() || m.statements.list != nil {
 		return true
 	}
 	for _, log := range m.state.Logs {
@@ -104,8 +111,12 @@ func (m *Monitor) isInUse(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reserveProbeTimeout)
 	defer cancel()
-	var hasCheckpoint atomic.Bool
+	var hasSignature atomic.Bool
 	var probes sync.WaitGroup
+	probes.Go(func() {
+		_, err := m.sources[0][0].client.FetchSignedLandmarks(ctx, m.config.Policy, m.firstLogNumber, time.Time{})
+		hasSignature.CompareAndSwap(false, err == nil)
+	})
 	for _, followers := range m.sources {
 		probes.Go(func() {
 			for _, f := range followers {
@@ -113,10 +124,10 @@ func (m *Monitor) isInUse(ctx context.Context) bool {
 				if err == nil {
 					_, err = m.config.Policy.CAVerifier().VerifyCheckpoint(signed)
 				}
-				hasCheckpoint.CompareAndSwap(false, err == nil)
+				hasSignature.CompareAndSwap(false, err == nil)
 			}
 		})
 	}
 	probes.Wait()
-	return hasCheckpoint.Load()
+	return hasSignature.Load()
 }

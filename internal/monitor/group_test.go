@@ -1,11 +1,16 @@
 package monitor
 
 import (
+	"encoding/json/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestReserveCAIsFollowedFromItsFirstCheckpoint(t *testing.T) {
@@ -35,5 +40,64 @@ func TestReserveCAIsFollowedFromItsFirstCheckpoint(t *testing.T) {
 	f.config.Policy, f.config.LogURL = further.Policy, server.Publish(log, testlog.View{}) // The first CA is retired.
 	if certificateCount, _ := countReports(); certificateCount != 0 {
 		t.Errorf("%d certificates were reported again, expected the second CA's saved state", certificateCount)
+	}
+}
+
+// runGroupOnce returns the number of reported certificates, and fails the test after a problem.
+func (f *fixture) runGroupOnce() (certificateCount int) {
+	config := f.config
+	config.Report = func(event Event) error {
+		if event.Kind == KindCertificate {
+			certificateCount++
+		} else if event.Kind.IsProblem() {
+			f.t.Errorf("unexpected problem: %+v", event)
+		}
+		return nil
+	}
+	testutil.Must(testutil.Must(NewGroup(config)).RunOnce(f.t.Context()))
+	return certificateCount
+}
+
+func TestOptionsAndStateStayWithARetiredCA(t *testing.T) {
+	for _, name := range []string{"known reserve", "unknown successor", "state without an ID"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			further, server := f.ca.AddFurtherCA(true)
+			if name == "known reserve" {
+				f.config.Policy = f.ca.Policy
+			}
+			f.config.MirrorURLs, f.config.StartIndex = nil, 512
+			f.runGroupOnce()
+			log := further.NewLog(1)
+			log.Grow(3, "watched.example", time.Now())
+			log.Grow(600, "example", time.Now())
+			logURL := server.Publish(log, testlog.View{})
+			if name == "state without an ID" {
+				stored := testutil.Must(loadState(f.config.StateDirectory, f.config.Policy))
+				stored.CAID, stored.LogURLHash, stored.StartIndex, f.config.LogURL = "", mtc.Hash{}, 0, logURL
+				testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.config.StateDirectory, stateFileName), testutil.Must(json.Marshal(stored)), 0o644))
+			}
+			f.config.Policy = further.Policy
+			for _, expected := range []int{3, 0} {
+				if count := f.runGroupOnce(); count != expected {
+					t.Errorf("%d certificates of the successor were reported, expected %d", count, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestRunReportsAnUnusableTrustFileAndEndsAtAChange(t *testing.T) {
+	f, path := newFixture(t), filepath.Join(t.TempDir(), "trust.json")
+	current := *f.ca.Trust
+	f.ca.AddFurtherCA(true)
+	f.config.Report = func(Event) error { return nil }
+	var kinds []Kind
+	changed, err := testutil.Must(NewGroup(f.config)).RunUntilTrustChanges(t.Context(), time.Hour, path, &current, func(event Event) error {
+		kinds = append(kinds, event.Kind)
+		return os.WriteFile(path, testutil.Must(f.ca.Trust.Marshal()), 0o644)
+	})
+	if expected := []Kind{KindInvalidTrust, KindRecovered}; err != nil || len(changed.FurtherCAs) != 1 || !slices.Equal(kinds, expected) {
+		t.Errorf("the result is %+v, error %v, after the events %q; expected the reserve after %q", changed, err, kinds, expected)
 	}
 }

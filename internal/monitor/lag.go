@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -19,7 +20,7 @@ const landmarkLifetime = 7 * 24 * time.Hour
 const landmarkTimeout = 10 * time.Second
 
 // datedTransport compares the local clock with the Date field of the CA's responses. A wrong field can at most make
-// lag count from the monitor's own first observation.
+// lag count from the monitor's own first observation, and hides no more than the tolerance of relying parties.
 type datedTransport struct {
 	*http.Transport
 	// clockLead is the time.Duration by which the local clock was ahead at the last checkpoint. Caches keep other resources longer.
@@ -30,7 +31,8 @@ func (t *datedTransport) RoundTrip(request *http.Request) (*http.Response, error
 	response, err := t.Transport.RoundTrip(request)
 	if err == nil && strings.HasSuffix(request.URL.Path, "/checkpoint") {
 		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-			t.clockLead.Store(int64(max(time.Since(date)-time.Second, 0))) // The field is rounded down to seconds.
+			lead := time.Since(date) - time.Second // The field is rounded down to seconds.
+			t.clockLead.Store(int64(min(max(lead, 0), logclient.DefaultMaxRevocationAge)))
 		}
 	}
 	return response, err

@@ -56,3 +56,19 @@ func TestSingleRunWaitsForASourceWithAnOldCheckpoint(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheLocalClockDecidesWhetherTheListIsCurrent(t *testing.T) {
+	for name, offset := range map[string]time.Duration{"old": -3 * time.Hour, "future": 3 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			f, caTime := newFixture(t), time.Now().Add(offset)
+			f.reader.Publish(f.log, testlog.View{Time: caTime})
+			cache := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set("Date", caTime.UTC().Format(http.TimeFormat))
+				f.reader.ServeHTTP(writer, request)
+			}))
+			defer cache.Close()
+			f.config.LogURL = cache.URL + "/1"
+			f.checkStatementProblem(KindLagging, "so relying parties reject it")
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"heliotrope.example/mtca/logclient"
@@ -46,10 +47,16 @@ func compareLandmarks(earlier, later verify.SignedLandmarks) error {
 // checkCoverage returns a problem if the list has named entries for MaxLag that no checkpoint covers. A shorter time is no
 // fault, because a reader receives the list independently of the log, and an entry may be revoked before it is cosigned.
 func (a *statementAuditor) checkCoverage(ctx context.Context, f *follower) error {
+	var hidingErr error
 	landmarks := a.list.Landmarks[f.logNumber-1]
 	requiredSize := landmarks[len(landmarks)-1].Size
 	if int(f.logNumber) == len(a.list.Landmarks) { // A closed log may have abandoned entries, which are revoked.
 		requiredSize = max(requiredSize, findRevokedSize(a.list.RevocationList, f.logNumber))
+		if requiredSize == 0 && f.getLatest() == nil {
+			if _, err := f.client.FetchLandmarks(ctx, a.readCAClock()); err != nil { // The CA serves them even for an empty log.
+				requiredSize, hidingErr = 1, err
+			}
+		}
 	}
 	if f.getLatestSize() < requiredSize { // The last checkpoint is from before the audit.
 		if err := f.updateCheckpoint(ctx); err != nil {
@@ -77,6 +84,9 @@ func (a *statementAuditor) checkCoverage(ctx context.Context, f *follower) error
 	}
 	if lag <= a.monitor.config.MaxLag {
 		return nil
+	}
+	if hidingErr != nil {
+		return &problem{kind: KindLagging, err: fmt.Errorf("revocation list %d names the log, but for %v no source has served it: %w", a.list.Number, lag.Round(time.Second), hidingErr)}
 	}
 	return &problem{kind: KindLagging, err: fmt.Errorf("the landmarks and revocations of list %d need %d entries, but for %v no source has had over %d",
 		a.list.Number, requiredSize, lag.Round(time.Second), size)}
@@ -116,16 +126,28 @@ func (a *statementAuditor) checkNewLandmarks(ctx context.Context, f *follower) e
 		checkedNumber = landmark.Number
 	}
 	if checkedNumber > a.checkedLandmarks[f.logNumber] && f.state.reportedKind == "" {
-		var skippedErr error
-		_, err := f.client.UpdateSnapshot(ctx, a.monitor.config.Policy, nil, logclient.SnapshotOptions{
-			Time: a.list.Time, OnSkippedLog: func(_ uint16, err error) { skippedErr = errors.Join(skippedErr, err) },
-		})
-		if err = errors.Join(err, skippedErr); errors.Is(err, logclient.ErrCorrupt) {
+		if _, err := retryRequest(ctx, func() (bool, error) { return true, a.refreshSnapshot(ctx, f) }); errors.Is(err, logclient.ErrCorrupt) {
 			return &problem{kind: KindInvalidLandmark, err: err}
+		} else if err != nil {
+			return &problem{kind: KindUnavailable, err: fmt.Errorf("a relying party cannot obtain landmark %d: %w", checkedNumber, err)}
 		}
 		a.checkedLandmarks[f.logNumber] = checkedNumber
 	}
 	return nil
+}
+
+// refreshSnapshot returns the error that a new relying party gets for the log of f, or for corrupt data of any log.
+func (a *statementAuditor) refreshSnapshot(ctx context.Context, f *follower) error {
+	var skippedErr error
+	_, err := f.client.UpdateSnapshot(ctx, a.monitor.config.Policy, nil, logclient.SnapshotOptions{
+		Time: a.list.Time, MaxRevocationAge: math.MaxInt64, // updateList checks the age.
+		OnSkippedLog: func(logNumber uint16, err error) {
+			if logNumber == f.logNumber || errors.Is(err, logclient.ErrCorrupt) {
+				skippedErr = errors.Join(skippedErr, err)
+			}
+		},
+	})
+	return errors.Join(err, skippedErr)
 }
 
 // findUnexpiredEntry describes an entry in the last bundle below size that is valid after limit, or returns "".

@@ -40,7 +40,7 @@ type Config struct {
 	StateDirectory string
 	// WatchedDomains selects the entries to report, subdomains included.
 	WatchedDomains []string
-	// StartIndex skips the entries below it in the log at LogURL, which may be pruned.
+	// StartIndex skips the entries below it in the log at LogURL, such as those of a long history.
 	StartIndex uint64
 	// MaxLag is how long a source may be missing entries that another source has.
 	MaxLag time.Duration
@@ -85,6 +85,7 @@ func New(config Config) (*Monitor, error) {
 	if m.state, err = loadState(config.StateDirectory, config.Policy); err != nil {
 		return nil, err
 	}
+	m.state.CAID, m.state.LogURLHash, m.state.StartIndex = config.Policy.CA().ID, hashURL(config.LogURL), config.StartIndex
 	m.state.setWatchedDomains(slices.Sorted(maps.Keys(m.watchlist.domains)))
 	if err := m.addSources(); err != nil {
 		return nil, err

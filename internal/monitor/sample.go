@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"time"
 
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
@@ -24,7 +23,11 @@ func (f *follower) checkSample(ctx context.Context) error {
 			break
 		}
 		if errors.Is(err, logclient.ErrNotFound) {
-			if start = f.fetchExpiredSize(ctx); index < start {
+			var sizeErr error
+			if start, sizeErr = f.fetchExpiredSize(ctx); sizeErr != nil {
+				break // Any entry may have expired. The CA's failure is reported by itself.
+			}
+			if index < start {
 				continue // The source may have pruned the bundle, so an unexpired one replaces it.
 			}
 		}
@@ -39,13 +42,4 @@ func (f *follower) setFailedSample(index *uint64) {
 	f.monitor.mutex.Lock()
 	defer f.monitor.mutex.Unlock()
 	f.state.FailedSample = index
-}
-
-// fetchExpiredSize returns the size of the CA's newest expired landmark. If the CA does not tell, any entry may have expired.
-func (f *follower) fetchExpiredSize(ctx context.Context) uint64 {
-	landmarks, err := f.monitor.sources[0][f.logNumber-f.monitor.firstLogNumber].client.FetchLandmarks(ctx, time.Now())
-	if err != nil {
-		return mtc.MaxTreeSize
-	}
-	return landmarks[0].Size
 }

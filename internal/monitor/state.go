@@ -27,6 +27,10 @@ type state struct {
 	Logs    map[uint16]*logState `json:"logs"`
 	// WatchedDomains is sorted. Every entry that skipReported passes was compared with all of them.
 	WatchedDomains []string `json:"watched_domains"`
+	// CAID, LogURLHash and StartIndex tie the directory and the options to one CA. Earlier releases did not store them.
+	CAID       mtc.TrustAnchorID `json:"ca_id,omitzero"`
+	LogURLHash mtc.Hash          `json:"log_url_hash,omitzero"`
+	StartIndex uint64            `json:"start_index,omitzero"`
 }
 
 type logState struct {
@@ -51,7 +55,7 @@ type logState struct {
 type sourceState struct {
 	// AuditedSize is the number of entries that the source has served correctly.
 	AuditedSize uint64 `json:"audited_size"`
-	// PreviousSize is the largest AuditedSize before a restart of the audit.
+	// PreviousSize is the largest AuditedSize before a restart of the audit, or the end of pruned entries that no source had served.
 	PreviousSize uint64 `json:"previous_size,omitzero"`
 	// If LagTarget is not zero, another source had that size at LagStart, and this one has not reached it.
 	LagTarget uint64    `json:"lag_target,omitzero"`

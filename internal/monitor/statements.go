@@ -78,16 +78,16 @@ func (a *statementAuditor) runPass(ctx context.Context) error {
 		return err
 	}
 	for _, f := range followers {
-		if int(f.logNumber) > len(a.list.Landmarks) || f.checkpoint == nil {
+		if int(f.logNumber) > len(a.list.Landmarks) || f.checkpoint == nil && !f.isUnused {
 			continue
 		}
-		for _, check := range []struct {
+		for i, check := range []struct {
 			subject string
 			run     func(context.Context, *follower) error
 		}{
 			{"size", a.checkCoverage}, {"landmark list", a.checkUnsignedLandmarks}, {"landmarks", a.checkNewLandmarks}, {"expired size", a.checkExpiredSize},
 		} {
-			if f.checkpoint == nil { // checkCoverage requests it again.
+			if f.checkpoint == nil && i > 0 { // checkCoverage requests it again, also for a listed log that no source has served.
 				break
 			}
 			if err := a.reportOutcome(ctx, f, fmt.Sprintf("%s of log %d", check.subject, f.logNumber), check.run(ctx, f)); err != nil {
@@ -149,13 +149,15 @@ func (a *statementAuditor) updateList(ctx context.Context) error {
 		}
 		a.list = later
 	}
-	if age := a.readCAClock().Sub(served.Time); age > logclient.DefaultMaxRevocationAge {
-		return &problem{kind: KindLagging, err: fmt.Errorf("revocation list %d is %v old, so relying parties reject it", served.Number, age.Round(time.Second))}
+	if now := time.Now(); now.Sub(served.Time).Abs() > logclient.DefaultMaxRevocationAge {
+		return &problem{kind: KindLagging, err: fmt.Errorf("revocation list %d is dated %s, over %v from the local time %s, so relying parties reject it",
+			served.Number, served.Time.UTC().Format(time.RFC3339), logclient.DefaultMaxRevocationAge, now.UTC().Format(time.RFC3339))}
 	}
 	return nil
 }
 
-// readCAClock returns the local time, corrected if the CA's responses or its list show it to be ahead or behind.
+// readCAClock returns the local time, corrected if the CA's responses or its list show it to be ahead or behind. It relates the CA's
+// documents to each other. Only the local clock decides whether one is current.
 func (a *statementAuditor) readCAClock() time.Time {
 	now := time.Now().Add(-time.Duration(a.monitor.caTransport.clockLead.Load()))
 	if now.Before(a.list.Time) {

@@ -243,3 +243,17 @@ func TestUnchangedStatementsAreNotDownloadedAgain(t *testing.T) {
 		t.Errorf("the header is requested %d times, expected once", headerCount.Load())
 	}
 }
+
+func TestLandmarkThatNoRefreshObtainsIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	f.log.AllocateLandmark(time.Now())
+	f.publishEverywhere(f.log)
+	var requestCount atomic.Int32
+	f.replaceResponses("/revocations", func(body []byte) []byte {
+		if requestCount.Add(1) > 1 { // Only the monitor's own request succeeds.
+			return nil
+		}
+		return body
+	})
+	f.checkStatementProblem(KindUnavailable, "a relying party cannot obtain landmark 1")
+}

@@ -59,6 +59,6 @@ func (f *follower) reportGap(pruned *mtc.SignedCheckpoint) error {
 	}
 	f.log.reportedGaps = append(f.log.reportedGaps, pruned.Checkpoint)
 	f.reportEvent(Event{Kind: KindGap, EvidenceFile: path, Message: fmt.Sprintf(
-		"no source has the tiles to prove the checkpoint of size %d consistent; it is kept in %s, and the audit continues at index %d", pruned.Size, path, f.startIndex)})
+		"no source has the tiles to prove the checkpoint of size %d consistent; it is kept in %s, and the audit continues", pruned.Size, path)})
 	return nil
 }
