@@ -267,3 +267,11 @@ func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 	requests.Wait()
 	node.obtain(owner, node.findName("later", 1))
 }
+
+func TestShardWithoutAccountsStoresTheRules(t *testing.T) {
+	node := startLoneNode(t, 2, func(*quota.Limits) {})
+	testutil.Must(node.operator.changeRules(t.Context(), &RuleChange{Rules: []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: "bank.test"}}}))
+	if list := testutil.Must(shardapi.GetRules.Call(node.shards[1], &rpc.Empty{}, time.Minute)); len(list.Rules) != 1 {
+		t.Errorf("the shard has the rules %v, expected the block, which it must apply to its backlog", list.Rules)
+	}
+}

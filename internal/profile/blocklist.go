@@ -104,16 +104,42 @@ func (b keyBlocklist) addEntry(entry string) error {
 	return err
 }
 
-// WithBlocked returns a copy of p, which is a result of New, that also blocks names and the keys with keyHashes. Both are as in the files.
-func (p *Policy) WithBlocked(names, keyHashes []string) (_ *Policy, err error) {
-	extended := *p
-	extended.addedNames, extended.addedKeys = *newNameBlocklist(), make(keyBlocklist)
+// Blocklist contains the names and keys that the operator's rules block. The zero value is empty.
+type Blocklist struct {
+	names nameBlocklist
+	keys  keyBlocklist
+}
+
+// NewBlocklist takes names and keyHashes as in the files. After an error, the result contains the valid ones.
+func NewBlocklist(names, keyHashes []string) (_ *Blocklist, err error) {
+	list := &Blocklist{*newNameBlocklist(), make(keyBlocklist)}
 	for _, name := range names {
-		err = errors.Join(err, extended.addedNames.addEntry(name))
+		err = errors.Join(err, list.names.addEntry(name))
 	}
 	for _, hash := range keyHashes {
-		err = errors.Join(err, extended.addedKeys.addEntry(hash))
+		err = errors.Join(err, list.keys.addEntry(hash))
 	}
+	return list, err
+}
+
+// ContainsKey takes the SHA-256 hash of a SubjectPublicKeyInfo.
+func (b *Blocklist) ContainsKey(hash [sha256.Size]byte) bool { return b.keys[hash] }
+
+// ContainsAny reports whether one of the DNS names and IP addresses of a certificate is blocked.
+func (b *Blocklist) ContainsAny(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		if address, err := netip.ParseAddr(name); err == nil {
+			return b.names.containsAddress(address)
+		}
+		return b.names.containsName(strings.CutPrefix(name, "*."))
+	})
+}
+
+// WithBlocked returns a copy of p, which is a result of New, that also applies the result of NewBlocklist.
+func (p *Policy) WithBlocked(names, keyHashes []string) (*Policy, error) {
+	added, err := NewBlocklist(names, keyHashes)
+	extended := *p
+	extended.addedNames, extended.addedKeys = added.names, added.keys
 	return &extended, err
 }
 

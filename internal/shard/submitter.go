@@ -33,6 +33,7 @@ type submitter struct {
 	*leader
 	caIndex              int
 	age                  backlogAge
+	blocked              entryBlocklist
 	submitting, awaiting bool
 	// next is the first entry that the sequencer is not known to have, if hasNext is set.
 	next    shardapi.Position
@@ -126,10 +127,17 @@ func (s *submitter) submitRun() {
 
 // fillRun adds the entries below the sequence number end to run, until that is full.
 func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err error) {
+	if err := s.updateBlocklist(); err != nil {
+		return false, err
+	}
 	next, byteCount := run.FirstSequence, 0
 	addEntry := func(issuance *shardapi.Issuance) bool {
+		deadline := issuance.Deadline
+		if next >= run.DecidedSequence && s.blocked.containsEntry(issuance) {
+			deadline = 0 // The sequencer logs a null entry, unless it has this one already.
+		}
 		run.Entries = append(run.Entries, sequencerapi.RunEntry{
-			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline, AccountKeyHash: issuance.AccountKeyHash,
+			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: deadline, AccountKeyHash: issuance.AccountKeyHash,
 		})
 		next, byteCount = next+1, byteCount+max(len(issuance.Entry), mtc.HashSize)
 		isFull = len(run.Entries) >= sequencerapi.MaxRunEntries || byteCount >= s.maxByteCount

@@ -55,6 +55,19 @@ type RuleList struct {
 	ChangeIDs []uint64 `json:"-"`
 }
 
+// ListBlocked returns the subjects of the rules that block names and keys.
+func (l *RuleList) ListBlocked() (names, keyHashes []string) {
+	for _, rule := range l.Rules {
+		switch rule.Kind {
+		case RuleBlockedName:
+			names = append(names, rule.Subject)
+		case RuleBlockedKey:
+			keyHashes = append(keyHashes, rule.Subject)
+		}
+	}
+	return names, keyHashes
+}
+
 // MaxRuleChangeIDCount bounds RuleList.ChangeIDs.
 const MaxRuleChangeIDCount = 256
 

@@ -83,12 +83,12 @@ func (v *View) LoadRules(shard rpc.Caller, version uint64, timeout time.Duration
 	return v.AdoptRules(list)
 }
 
-// FollowRules loads rules that no request has revealed, and copies them to an account shard that missed or lost them. It
+// FollowRules loads rules that no request has revealed, and copies them to a shard that missed or lost them. It
 // compares the versions in the routes' probes, so it makes no call while they agree.
 func (v *View) FollowRules() {
 	for timeutil.Sleep(v.ctx, ruleCheckInterval) == nil {
 		settings := v.Load()
-		for _, route := range settings.Routes[:settings.AccountShardCount] {
+		for _, route := range settings.Routes[:v.countRuleShards(settings)] {
 			version, isKnown := route.GetRuleVersion()
 			if !isKnown {
 				continue
@@ -104,6 +104,11 @@ func (v *View) FollowRules() {
 	}
 }
 
+// countRuleShards returns how many shards store the rules: those with accounts, and those that may have a backlog to apply blocks to.
+func (v *View) countRuleShards(settings *Snapshot) int {
+	return min(max(settings.AccountShardCount, int(v.usedShardCount.Load())), len(settings.Routes))
+}
+
 // CopyRules makes the frontend and shard have the later of their lists.
 func (v *View) CopyRules(shard rpc.Caller, timeout time.Duration) error {
 	stored, err := shardapi.StoreRules.Call(shard, &shardapi.StoreRulesRequest{List: v.GetRules(), MaxPreviousVersion: math.MaxUint64}, timeout)
@@ -113,10 +118,10 @@ func (v *View) CopyRules(shard rpc.Caller, timeout time.Duration) error {
 	return v.AdoptRules(stored)
 }
 
-// copyRulesToAll calls CopyRules for all account shards at once.
+// copyRulesToAll calls CopyRules for all shards of countRuleShards at once.
 func (v *View) copyRulesToAll() error {
 	settings := v.Load()
-	failures := make([]error, settings.AccountShardCount)
+	failures := make([]error, v.countRuleShards(settings))
 	var calls sync.WaitGroup
 	for number := range failures {
 		calls.Go(func() {

@@ -5,7 +5,7 @@
 //
 // Invariants:
 //   - A snapshot is immutable, and an update that fails publishes none.
-//   - The version of the rules never decreases. The first shard orders the changes; the other account shards have copies.
+//   - The version of the rules never decreases. The first shard orders the changes; the other shards have copies.
 //   - Each read of an account reports its shard's version, and LoadRules adopts that before the account is used. A lease on an
 //     account is therefore also a lease on the rules, and ChangeRules returns only after all earlier leases have ended.
 //   - A CA keeps its index, and cannot retire while it has a share.
@@ -141,22 +141,17 @@ func (v *View) update(change func(configured *Snapshot, list *shardapi.RuleList)
 	active := configured
 	active.Quota.Limits = configured.Limits.Clone()
 	active.suspendedAccounts = make(map[shardapi.AccountID]bool)
-	var names, keyHashes []string
 	for _, rule := range list.Rules {
 		switch rule.Kind {
-		case shardapi.RuleBlockedName:
-			names = append(names, rule.Subject)
-		case shardapi.RuleBlockedKey:
-			keyHashes = append(keyHashes, rule.Subject)
 		case shardapi.RuleSuspendedAccount:
 			id, _ := shardapi.ParseAccountID(rule.Subject) // A frontend has formatted it.
 			active.suspendedAccounts[id] = true
-		case shardapi.RuleCAShare: // assignShares reads these.
+		case shardapi.RuleBlockedName, shardapi.RuleBlockedKey, shardapi.RuleCAShare: // ListBlocked and assignShares read these.
 		default:
 			active.Quota.Limits.SetOverride(quota.Kind(rule.Kind), v.expandSubject(quota.Kind(rule.Kind), rule.Subject), rule.Count)
 		}
 	}
-	if active.Policy, err = configured.Policy.WithBlocked(names, keyHashes); err != nil {
+	if active.Policy, err = configured.Policy.WithBlocked(list.ListBlocked()); err != nil {
 		return err
 	}
 	active.Issuers = slices.Clone(configured.Issuers)
