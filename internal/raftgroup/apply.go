@@ -12,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 // applier loads the state machine and applies entries to it. Apart from the installation of a snapshot, nothing else
@@ -47,7 +48,7 @@ func (a *applier) startStateMachine() {
 			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
 			a.failedFetchCount++
 			if a.failedFetchCount%unhealthyCountPerRepair == 0 && !s.replica.recovery.hasReplacedState {
-				s.replica.recovery.replaceDiskFromArchive(func() bool { return !s.detached && a.isRepairing })
+				s.replica.recovery.replaceDiskFromArchive(func(walarchive.Head) bool { return !s.detached && a.isRepairing })
 			}
 		}
 		s.after(minReopenDelay, a.startStateMachine)

@@ -120,8 +120,7 @@ func (rule *restartRule) describeLoss(summary *roundSummary) string {
 		if len(summary.supersededIDs) > 0 {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
 		}
-		return fmt.Sprintf("replicas %v of %d have lost their data%s, and %s, so %s",
-			summary.lostIDs, s.voters.getCount(), detail, s.replay.describeArchive(), OverrideAdvice)
+		return fmt.Sprintf("replicas %v of %d have lost their data%s, and %s", summary.lostIDs, s.voters.getCount(), detail, s.replay.describeRemedy())
 	}
 	if slices.Contains(summary.supersededIDs, s.config.ID) {
 		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"

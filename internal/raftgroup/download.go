@@ -24,6 +24,8 @@ type downloader struct {
 
 	// current is nil unless a download is being copied, awaits a leader, or is being installed.
 	current *download
+	// interrupted, unless it is nil, is a copy from the archive that the next one continues.
+	interrupted *download
 }
 
 // download copies a snapshot into a new state database, beside the current one. Raft learns of
@@ -42,6 +44,15 @@ type download struct {
 	complete bool
 	// accepted means that Raft has restored the snapshot, and its installation is queued.
 	accepted bool
+
+	// snapshot is the source of a copy from the archive, of which state has the first partCount parts.
+	snapshot  *walarchive.Snapshot
+	partCount int
+}
+
+// isBusy reports whether a download is being copied or installed.
+func (dl *downloader) isBusy() bool {
+	return dl.current != nil && (!dl.current.complete || dl.current.accepted)
 }
 
 // admitMessage handles MsgSnap, and keeps Raft from applying entries during a download.
@@ -84,6 +95,7 @@ func (dl *downloader) handleOffer(m *raftpb.Message) {
 
 func (dl *downloader) start(sourceID uint64) {
 	s := dl.session
+	dl.discardInterrupted()
 	d := &download{id: s.config.Random.Uint64(), sourceID: sourceID}
 	dl.current = d
 	s.config.Logger.Info("copying a snapshot", "source", d.sourceID)
@@ -187,20 +199,31 @@ func (dl *downloader) fetchExternalState(d *download) {
 	})
 }
 
-// copyFromArchive is a download with the archive as its source. finish must install or abort it.
-func (dl *downloader) copyFromArchive(snapshot *walarchive.Snapshot, finish func(*download, error)) {
+// copyFromArchive is a download with the archive as its source. finish must install or interrupt it.
+func (dl *downloader) copyFromArchive(snapshot *walarchive.Snapshot, finish func(d *download, hasAdvanced bool, err error)) {
 	s := dl.session
-	s.config.Logger.Info("copying a snapshot from the archive", "generation", snapshot.Generation, "index", snapshot.Index)
-	d := &download{}
-	dl.current = d
-	var state *stateStore
+	d := dl.interrupted
+	if d == nil || !d.snapshot.Equal(snapshot) {
+		dl.discardInterrupted()
+		s.config.Logger.Info("copying a snapshot from the archive", "generation", snapshot.Generation, "index", snapshot.Index)
+		d = &download{snapshot: snapshot}
+	}
+	dl.current, dl.interrupted = d, nil
+	state, partCount, readCount := d.state, d.partCount, d.snapshot.GetConsumedCount()
+	finishCopy := func(err error) { finish(d, d.snapshot.GetConsumedCount() > readCount, err) }
 	var applied appliedRecord
 	var readError error
 	s.runWork(func() (err error) {
-		if state, err = s.disk.createState(); err != nil {
-			return err
+		if state == nil {
+			if state, err = s.disk.createState(); err != nil {
+				return err
+			}
 		}
-		if readError = snapshot.ReadState(s.ctx, state.WriteBatch); readError != nil {
+		readError = d.snapshot.ReadState(s.ctx, partCount, func(batch []byte) error {
+			partCount++
+			return state.WriteBatch(batch)
+		})
+		if readError != nil {
 			return state.Fence.GetError()
 		}
 		if err = state.Flush(); err == nil {
@@ -208,13 +231,23 @@ func (dl *downloader) copyFromArchive(snapshot *walarchive.Snapshot, finish func
 		}
 		return err
 	}, func() {
-		d.state, d.applied = state, applied
+		d.state, d.applied, d.partCount = state, applied, partCount
 		if external, ok := s.config.StateMachine.(ArchivedState); ok && readError == nil {
-			external.ImportExternal(snapshot, state.Pebble, func(err error) { s.post(func() { finish(d, err) }) })
+			external.ImportExternal(d.snapshot, state.Pebble, func(err error) { s.post(func() { finishCopy(err) }) })
 		} else {
-			finish(d, readError)
+			finishCopy(readError)
 		}
 	})
+}
+
+// interrupt ends a copy from the archive, and keeps what it has written.
+func (dl *downloader) interrupt() { dl.current, dl.interrupted = nil, dl.current }
+
+func (dl *downloader) discardInterrupted() {
+	if dl.interrupted != nil {
+		dl.removeState(dl.interrupted.state)
+		dl.interrupted = nil
+	}
 }
 
 // restoreSnapshot steps the snapshot as if the sender of m had sent it. That leader's log contains

@@ -28,6 +28,7 @@ func (r *Replica) registerHandlers() {
 func (r *Replica) handleFence(request *fenceRequest, reply func(*report, error)) {
 	r.dispatch(request.Address, func(s *session) {
 		s.restart.raiseMinimumTerm(request.Term)
+		s.restart.observePeerOverride(request.Override)
 		reply(s.makeReport(), nil)
 	}, func(err error) {
 		if r.recovery.haltedReport != nil && errors.Is(err, storage.ErrNotOpen) {
@@ -48,6 +49,9 @@ func (r *Replica) dispatch(source address, handle func(*session), reject func(er
 		} else {
 			if source.Membership != nil && *source.Membership != s.hardState.Membership {
 				s.run(func() { s.voters.adoptMembership(*source.Membership) })
+			}
+			if source.MissingHead != nil {
+				s.run(func() { s.adoptMissingHead(source.MissingHead) })
 			}
 			if s.detached {
 				reject(storage.ErrNotOpen)

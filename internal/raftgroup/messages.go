@@ -37,6 +37,8 @@ type address struct {
 	To    uint64
 	// Membership is the sender's hardState.Membership. It is nil in an envelope for a replica that has applied it.
 	Membership *wal.Membership
+	// MissingHead, unless it is nil, is a head of the archive that the sender's log is missing.
+	MissingHead *wal.ArchiveHead
 }
 
 // envelope carries Raft messages, one way.
@@ -105,12 +107,16 @@ type report struct {
 	// ReleasedIndex is the last entry that the replica has applied, or that a suspension in its log may have released.
 	ReleasedIndex uint64
 	Membership    wal.Membership
+	// MissingHead is as in address.
+	MissingHead *wal.ArchiveHead
 }
 
 // fenceRequest asks for a report from a replica that takes part in no term below Term afterwards.
 type fenceRequest struct {
 	Address address
 	Term    uint64
+	// Override is the sender's hardState.Override.
+	Override uint64
 }
 
 type discardRequest struct {

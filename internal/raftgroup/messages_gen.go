@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *address) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Group)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
@@ -21,6 +21,15 @@ func (z *address) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Membership.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Membership")
+			return
+		}
+	}
+	if z.MissingHead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MissingHead.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MissingHead")
 			return
 		}
 	}
@@ -79,6 +88,25 @@ func (z *address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MissingHead = nil
+		} else {
+			if z.MissingHead == nil {
+				z.MissingHead = new(wal.ArchiveHead)
+			}
+			bts, err = z.MissingHead.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingHead")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -98,6 +126,11 @@ func (z *address) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Membership.Msgsize()
+	}
+	if z.MissingHead == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MissingHead.Msgsize()
 	}
 	return
 }
@@ -762,14 +795,15 @@ func (z *envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fenceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Override)
 	return
 }
 
@@ -798,6 +832,14 @@ func (z *fenceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Override, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Override")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -812,7 +854,7 @@ func (z *fenceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fenceRequest) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1248,8 +1290,8 @@ func (z probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Last.MarshalMsg(o)
 	if err != nil {
@@ -1284,6 +1326,15 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Membership")
 		return
+	}
+	if z.MissingHead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MissingHead.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MissingHead")
+			return
+		}
 	}
 	return
 }
@@ -1440,6 +1491,25 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MissingHead = nil
+		} else {
+			if z.MissingHead == nil {
+				z.MissingHead = new(wal.ArchiveHead)
+			}
+			bts, err = z.MissingHead.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingHead")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1459,6 +1529,11 @@ func (z *report) Msgsize() (s int) {
 		s += 1 + msgp.Uint64Size + z.Lineage[za0001].Previous.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.BoolSize + msgp.Uint64Size + z.Membership.Msgsize()
+	if z.MissingHead == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MissingHead.Msgsize()
+	}
 	return
 }
 

@@ -75,6 +75,29 @@ func makeOverrideError(reason string) error {
 	return fmt.Errorf("the replica cannot use its data (%s); repair the disk, unpack a complete backup, or move the data directory away to start empty", reason)
 }
 
+// takeOverride starts a requested override. A replica that has joined leaves and joins again, so that every override
+// first takes what the archive and the other replicas have.
+func (rule *restartRule) takeOverride() {
+	s := rule.session
+	if rule.hasMinimumPosition != (s.node != nil) || s.downloads.isBusy() || !s.replica.override.take() {
+		return
+	}
+	start := func() {
+		rule.overridden, rule.queries = true, nil
+		s.replay.discardResult() // An earlier generation may be of use now.
+	}
+	if s.node == nil {
+		start()
+		return
+	}
+	s.downloads.abort()
+	s.stopNode(func() {
+		*rule = restartRule{session: s, minimumTerm: rule.minimumTerm, ageTicks: rule.ageTicks}
+		s.replay.isRollback = false // The override starts a history.
+		start()
+	})
+}
+
 // storeOverride gives the operator's override a number. A crash before it is durable fails the operator's command.
 func (rule *restartRule) storeOverride() {
 	s := rule.session
@@ -86,7 +109,7 @@ func (rule *restartRule) storeOverride() {
 func (rule *restartRule) retireOverride() {
 	s := rule.session
 	if s.hardState.OverridePending && s.applied.Override >= s.hardState.Override {
-		s.hardState.OverridePending = false
+		s.hardState.OverridePending, rule.overridden = false, false
 		s.writes.storeHardState(nil)
 	}
 }
@@ -113,6 +136,15 @@ func (rule *restartRule) adoptOverride(number uint64) {
 	if number > s.hardState.Override {
 		s.hardState.Override = number
 		s.writes.storeHardState(nil)
+	}
+}
+
+// observePeerOverride adopts an override that gives up the missing head, because no replica campaigns until then.
+func (rule *restartRule) observePeerOverride(number uint64) {
+	s := rule.session
+	if head := s.getMissingHead(); s.node != nil && head != nil && precedesOverride(*head, number) {
+		s.raiseTerm(number - 1)
+		rule.adoptOverride(number)
 	}
 }
 

@@ -33,7 +33,7 @@ func (p *peerSet) getTargetCount() int { return cmp.Or(p.config.VoterCount, p.ge
 func (p *peerSet) makeAddress(to uint64) address {
 	header := address{Group: p.config.Group, From: p.config.ID, To: to}
 	if s := p.replica.session; s != nil {
-		header.Membership = new(s.hardState.Membership)
+		header.Membership, header.MissingHead = new(s.hardState.Membership), s.getMissingHead()
 	}
 	return header
 }

@@ -203,7 +203,7 @@ func (rec *recovery) handleUnhealthyGroup(unusable *unusableDisk) {
 		return
 	}
 	if rec.haltedReport != nil && rec.haltedReport.Incomplete && rec.haltedReport.Last.Index == 0 && !errors.Is(rec.haltCause, errOtherHistory) {
-		rec.replaceDiskFromArchive(func() bool { return rec.unusable == unusable })
+		rec.replaceDiskFromArchive(func(walarchive.Head) bool { return rec.unusable == unusable })
 	}
 	if r.session != nil {
 		rec.findStateSource(r.session)
@@ -212,9 +212,9 @@ func (rec *recovery) handleUnhealthyGroup(unusable *unusableDisk) {
 	}
 }
 
-// replaceDiskFromArchive sets aside a disk that already counts as lost and that no peer has replaced, if the archive was
-// complete and isNeeded still holds. It does so once until the replica is ready, so that a bug does not fill the disk.
-func (rec *recovery) replaceDiskFromArchive(isNeeded func() bool) {
+// replaceDiskFromArchive sets aside a corrupt disk that no peer has replaced, if the archive was
+// complete and isNeeded holds for its head. It does so once until the replica is ready, so that a bug does not fill the disk.
+func (rec *recovery) replaceDiskFromArchive(isNeeded func(walarchive.Head) bool) {
 	r := rec.replica
 	if r.config.Archive == nil || rec.hasReplacedDisk.Load() {
 		return
@@ -224,7 +224,10 @@ func (rec *recovery) replaceDiskFromArchive(isNeeded func() bool) {
 	var head walarchive.Head
 	var err error
 	r.config.Loop.Go(func() { head, err = r.config.Archive.FindHead(ctx) }, func() {
-		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsCorrupt && !r.stopped && isNeeded() && !rec.hasReplacedDisk.Swap(true) {
+		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsCorrupt && !r.stopped && isNeeded(head) && !rec.hasReplacedDisk.Swap(true) {
+			if rec.unusable != nil {
+				rec.haltedReport = &rec.unusable.lossReport
+			}
 			rec.end(func() { rec.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) })
 		}
 	})

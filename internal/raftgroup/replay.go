@@ -50,7 +50,12 @@ type replayer struct {
 	probeTicks         int
 	waitTicks          int
 	run                *replayRun    // nil unless the replay is changing the log or the state
-	result             *replayResult // of the last comparison
+	result             *replayResult // of the last comparison; nil while the contents of the archive are unknown
+	// readError, unless it is nil, has interrupted the last replay, and none has advanced since stallTime.
+	readError error
+	stallTime time.Duration
+	// isHeadOutdated means that a peer has reported a missing head since the last comparison began.
+	isHeadOutdated bool
 }
 
 type replayRun struct {
@@ -96,13 +101,13 @@ func (p *replayer) probeArchive() {
 // observeJoin follows the start of the Raft node.
 func (p *replayer) observeJoin() {
 	p.isNeeded = false
-	if !p.isRollback {
+	if !p.isRollback && p.session.getMissingHead() == nil {
 		p.waitTicks = replayIntervalTicks
 	}
 }
 
 // discardResult makes the next hasConsultedArchive compare the replica with the archive again.
-func (p *replayer) discardResult() { p.isNeeded, p.result = false, nil }
+func (p *replayer) discardResult() { p.isNeeded, p.result, p.readError = false, nil, nil }
 
 // requestReplay follows evidence that the replica's group was rolled back or copied while it ran.
 func (p *replayer) requestReplay(cause string) {
@@ -125,8 +130,10 @@ func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
 		p.isNeeded = true
 		p.compareWithArchive()
 	}
+	hasTimedOut := s.archiveHealth.failedTicks >= archiveStartTicks ||
+		p.readError != nil && s.config.Loop.Monotonic()-p.stallTime >= archiveStartTicks*tickInterval
 	// Only the archive can tell a new group from one that has lost every disk.
-	return p.result != nil || s.archiveHealth.failedTicks >= archiveStartTicks && (summary.hasEntries || s.restart.overridden)
+	return p.result != nil || hasTimedOut && (summary.hasEntries || s.restart.overridden)
 }
 
 // isArchiveComplete reports whether the replica has replayed an archive that has all that the reporting replicas may have revealed.
@@ -144,6 +151,8 @@ func (p *replayer) describeArchive() string {
 		return "the group has no archive"
 	case s.archiveHealth.lastError != nil:
 		return "the archive fails: " + s.archiveHealth.lastError.Error()
+	case p.readError != nil:
+		return "reading the archive fails: " + p.readError.Error()
 	case result == nil:
 		return "the archive does not respond"
 	case result.problem != "":
@@ -152,6 +161,18 @@ func (p *replayer) describeArchive() string {
 		return "the archive is empty"
 	}
 	return "the archive is old or was suspended"
+}
+
+// describeRemedy is describeArchive with what follows from it. An archive that fails may still have everything.
+func (p *replayer) describeRemedy() string {
+	s := p.session
+	switch {
+	case s.config.Archive == nil || p.result != nil && s.archiveHealth.lastError == nil:
+		return p.describeArchive() + ", so " + OverrideAdvice
+	case s.getMissingHead() != nil:
+		return p.describeArchive() + "; waiting for the archive"
+	}
+	return p.describeArchive() + `; waiting for the archive (only if it is permanently lost, run "mtca admin recover")`
 }
 
 // findReplayProblem returns why a replay cannot reach head, as far as that is known, or "".
@@ -171,7 +192,7 @@ func (p *replayer) compareWithArchive() {
 	if s.config.Archive == nil || p.isLocating || p.run != nil {
 		return
 	}
-	p.isLocating = true
+	p.isLocating, p.isHeadOutdated = true, false
 	var head walarchive.Head
 	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) (err error) {
 		head, err = s.config.Archive.FindHead(ctx)
@@ -184,7 +205,7 @@ func (p *replayer) compareWithArchive() {
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
 		switch isJoining := s.restart.hasMinimumPosition && s.node == nil; {
-		case isJoining || s.downloads.current != nil && (!s.downloads.current.complete || s.downloads.current.accepted) || s.leaderID != raft.None && !p.isRollback:
+		case isJoining || s.downloads.isBusy() || s.leaderID != raft.None && !p.isRollback:
 		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:
 			p.recordReplayResult(head, "the archive has a history that an operator has given up")
 		case !p.isRollback && p.isOverrideUnarchived(head):
@@ -201,14 +222,20 @@ func (p *replayer) compareWithArchive() {
 // The override has replayed what the group keeps, so head may only add entries that the operator has discarded.
 func (p *replayer) isOverrideUnarchived(head walarchive.Head) bool {
 	s := p.session
-	return s.node != nil && s.hardState.Override > s.applied.Override && max(head.Generation, head.Last.Term) < s.hardState.Override-1
+	return s.node != nil && s.hardState.Override > s.applied.Override && precedesOverride(describeHead(head), s.hardState.Override)
 }
 
 func (p *replayer) startReplay(head walarchive.Head) {
+	s := p.session
 	run := &replayRun{head: head, generation: head.Generation}
 	p.run = run
-	p.session.downloads.abort() // A complete one waits for a leader, which may not come.
-	p.session.stopNode(func() { p.continueReplay(run) })
+	s.downloads.abort() // A complete one waits for a leader, which may not come.
+	s.stopNode(func() {
+		if !p.hasArchiveHead(head) && s.recordMissingHead(describeHead(head)) {
+			s.replica.peers.callAll(methodReport, func(map[uint64]*report) {}) // The request tells them, before they elect a leader.
+		}
+		p.continueReplay(run)
+	})
 }
 
 // hasArchiveHead reports whether the durable log leaves nothing to replay.
@@ -226,7 +253,11 @@ func (p *replayer) hasArchiveHead(head walarchive.Head) bool {
 
 func (p *replayer) recordReplayResult(head walarchive.Head, problem string) {
 	p.result = &replayResult{head: head, problem: problem, time: p.session.config.Loop.Monotonic()}
-	p.waitTicks = replayIntervalTicks
+	p.waitTicks, p.readError = replayIntervalTicks, nil
+	p.session.downloads.discardInterrupted()
+	if p.isHeadOutdated && problem == "" {
+		p.result, p.waitTicks = nil, 0
+	}
 }
 
 // continueReplay takes the next step of run. No write is in progress.
@@ -264,9 +295,11 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 		s.config.Logger.Error("replaying the archive failed", "error", err)
 		p.recordReplayResult(run.head, replayProblemPrefix+err.Error())
 	default:
-		s.config.Logger.Warn("replaying the archive failed; retrying", "error", err)
-		p.recordReplayResult(run.head, "reading the archive failed: "+err.Error())
-		p.waitTicks = archiveRetryTicks
+		if p.readError == nil {
+			s.config.Logger.Warn("replaying the archive failed; retrying", "error", err)
+			p.stallTime = s.config.Loop.Monotonic()
+		}
+		p.result, p.readError, p.waitTicks = nil, err, archiveRetryTicks
 	}
 	s.restart.discardRound()
 	if !s.restart.hasMinimumPosition {
@@ -364,6 +397,7 @@ func (p *replayer) prepareReplayedTerm(term uint64) {
 
 // applyReplayedEntries yields the loop after every maxMessageBytes.
 func (p *replayer) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) {
+	p.readError = nil
 	p.session.post(func() {
 		for byteCount := 0; len(entries) > 0 && byteCount < maxMessageBytes; entries = entries[1:] {
 			byteCount += len(entries[0].GetData())
@@ -432,7 +466,10 @@ func (p *replayer) replayOwnLog(run *replayRun, lastIndex uint64) {
 // downloadArchivedSnapshot copies snapshot and installs it.
 func (p *replayer) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.Snapshot) {
 	s := p.session
-	s.downloads.copyFromArchive(snapshot, func(d *download, err error) {
+	s.downloads.copyFromArchive(snapshot, func(d *download, hasAdvanced bool, err error) {
+		if hasAdvanced {
+			p.readError = nil
+		}
 		switch {
 		case err == nil:
 			p.prepareReplayedTerm(d.applied.Position.Term)
@@ -441,7 +478,7 @@ func (p *replayer) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive
 		case !errors.Is(err, walarchive.ErrCorrupt) && (storage.IsCorruption(err) || errors.Is(err, storage.ErrStorage)):
 			s.fail(err)
 		default:
-			s.downloads.abort()
+			s.downloads.interrupt()
 			p.finishReplay(run, err)
 		}
 	})

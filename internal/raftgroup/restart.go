@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -34,7 +35,7 @@ type restartRule struct {
 	unresponsiveIDs    []uint64
 	hasMinimumPosition bool
 	minimumPosition    wal.Position // only decreases
-	isCaughtUp         bool         // the log has reached minimumPosition; only becomes true
+	isCaughtUp         bool         // the log has reached minimumPosition, and is missing no head of the archive
 	// fenceTerm, unless it is 0, is the term that each report of the current round follows.
 	fenceTerm uint64
 	// minimumTerm is the highest fenceTerm of any replica. It need not be durable, because the next session joins above it too.
@@ -68,14 +69,9 @@ type peerQuery struct {
 func (rule *restartRule) tick() {
 	s := rule.session
 	rule.ageTicks++
-	if rule.hasMinimumPosition == (s.node != nil) && s.replica.override.take() {
-		rule.overridden, rule.queries = true, nil
-		if rule.hasMinimumPosition {
-			s.raiseTerm(s.makeHistoryTerm(s.hardState.Term))
-			s.restart.storeOverride()
-		} else {
-			s.replay.discardResult() // An earlier generation may be of use now.
-		}
+	rule.takeOverride()
+	if s.node != nil {
+		rule.checkCaughtUp()
 	}
 	if rule.isCaughtUp {
 		return
@@ -101,7 +97,7 @@ func (rule *restartRule) tick() {
 func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
 	s := rule.session
 	query.inFlight = true
-	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.peers.makeAddress(id), rule.fenceTerm}, callTimeout, func(response *report, err error) {
+	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.peers.makeAddress(id), rule.fenceTerm, s.hardState.Override}, callTimeout, func(response *report, err error) {
 		s.post(func() {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
@@ -109,6 +105,8 @@ func (rule *restartRule) queryPeer(id uint64, query *peerQuery) {
 			*query = (peerQuery{err: err, report: response})
 			if err == nil {
 				s.voters.adoptMembership(response.Membership)
+				s.adoptMissingHead(response.MissingHead)
+				rule.observePeerOverride(response.KnownOverride)
 			}
 			rule.finishRound()
 		})
@@ -170,14 +168,15 @@ func (rule *restartRule) finishRound() {
 	if rule.overridden && !rule.hasMinimumPosition && rule.overrideVoters(s.makeHistoryTerm(summary.highest.Term)) {
 		return
 	}
-	reason := rule.describeLoss(&summary)
+	loss := rule.describeLoss(&summary)
+	reason := cmp.Or(loss, rule.describeMissingHead(&summary))
 	rule.recordLoss(reason)
 	switch {
 	case reason == "":
 		rule.awaitsFirstJoin = !summary.hasEntries && !rule.overridden && summary.joinedCount < s.voters.getCount()
 		rule.setMinimumPosition(&summary.highest, !s.voters.isMajority(summary.caughtUpCount))
 		rule.confirmedOverride = max(rule.confirmedOverride, rule.findLatestOverride(&summary.highest))
-	case rule.isLossAccepted(&summary):
+	case loss != "" && rule.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
 		s.replica.override.renew()
 		s.failWithOtherHistory()
@@ -269,8 +268,8 @@ func (rule *restartRule) setMinimumPosition(highest *report, mayBeRestored bool)
 	s.hardState.Incomplete = s.makeReport().isEmpty() && s.tail.last.Compare(rule.minimumPosition) < 0
 	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
-	if mayBeRestored || rule.overridden {
-		s.hardState.Term = s.makeHistoryTerm(s.hardState.Term)
+	if missing := s.hardState.MissingHead; mayBeRestored || rule.overridden {
+		s.hardState.Term = s.makeHistoryTerm(max(s.hardState.Term, missing.Generation, missing.Term))
 	}
 	if rule.overridden {
 		s.restart.storeOverride()
@@ -285,7 +284,7 @@ func (rule *restartRule) checkCaughtUp() {
 	if rule.awaitsFirstJoin && s.tail.last.Term <= initialTerm {
 		return
 	}
-	if !rule.isCaughtUp && s.tail.last.Compare(rule.minimumPosition) >= 0 {
+	if !rule.isCaughtUp && s.tail.last.Compare(rule.minimumPosition) >= 0 && s.getMissingHead() == nil {
 		rule.isCaughtUp, rule.queries, rule.lossReason = true, nil, ""
 		if s.hardState.Incomplete {
 			s.hardState.Incomplete = false
@@ -320,6 +319,7 @@ func (s *session) makeReport() *report {
 		Term: s.hardState.Term, Last: s.tail.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.tail.lineage,
 		LogOnly: s.isLogOnly || s.applier.isRepairing, IsBelowMinimumPosition: !s.restart.isCaughtUp, Membership: s.hardState.Membership,
+		MissingHead: s.getMissingHead(),
 	}
 	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.GetLast().Index)
 	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)

@@ -164,6 +164,7 @@ func (s *session) tick() {
 	if s.node != nil && !s.detached {
 		s.restart.retireOverride()
 		s.retireCut()
+		s.retireMissingHead()
 		s.measurements.tick()
 		s.election.tick()
 		s.exports.closeIdle()
@@ -264,6 +265,8 @@ func (s *session) computeStatus() Status {
 		status.Reason = "waiting for all replicas to join the new group"
 	case s.downloads.current != nil && (!s.downloads.current.complete || s.leaderID != raft.None):
 		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.downloads.current.sourceID)
+	case !s.restart.isCaughtUp && s.getMissingHead() != nil:
+		status.Reason = fmt.Sprintf("waiting for the archived entries up to index %d; %s", s.hardState.MissingHead.Index, s.replay.describeArchive())
 	case !s.restart.isCaughtUp:
 		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.tail.last, s.restart.minimumPosition)
 	case s.leaderID == raft.None:

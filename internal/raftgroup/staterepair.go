@@ -6,6 +6,7 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 // A state database can be corrupted long before a read finds out, and meanwhile another disk may be lost. The log of the
@@ -59,8 +60,20 @@ func (rec *recovery) findStateSource(s *session) {
 		if len(reports) == len(r.peers.ids) {
 			rec.haltedReport = &rec.unusable.lossReport // The log is of no use to anybody.
 		}
+		rec.replaceDiskFromArchive(func(head walarchive.Head) bool {
+			return !s.detached && s.downloads.current == nil && s.isLogArchived(head)
+		})
 		rec.retryUnreadableDisk()
 	})
+}
+
+// isLogArchived reports whether an archive that ends at head, outside a suspension, has every entry of the log that may have been released.
+func (s *session) isLogArchived(head walarchive.Head) bool {
+	last := wal.Position{Term: head.Last.Term, Index: head.Last.Index}
+	if term, err := s.log.Term(last.Index); err == nil && term == last.Term {
+		return !slices.ContainsFunc(s.log.Marks, func(mark wal.ArchiveMark) bool { return mark.Index > last.Index })
+	}
+	return last.Compare(s.tail.last) > 0
 }
 
 // canContinueFrom reports whether the log and a state with the record applied are missing nothing that the corrupt disk had.

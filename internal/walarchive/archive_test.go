@@ -92,7 +92,7 @@ func requireState(t *testing.T, snapshot *Snapshot, expected map[string]string) 
 	t.Helper()
 	records := map[string]string{}
 	lastKey := ""
-	err := snapshot.ReadState(t.Context(), func(repr []byte) error {
+	err := snapshot.ReadState(t.Context(), 0, func(repr []byte) error {
 		var batch pebble.Batch
 		requireErrorIs(t, batch.SetRepr(repr), nil)
 		reader := batch.Reader()

@@ -12,7 +12,7 @@ import (
 type Head struct {
 	// Incarnation is the store's.
 	Incarnation uint64
-	// Generation is 0 if the archive has no log object. FirstIndex is 0 for the first object of a generation.
+	// Generation is 0 if the archive has no log object and no snapshot. FirstIndex is 0 for the first object of a generation.
 	Generation, FirstIndex uint64
 	Last                   EntryID
 	IsSuspended            bool
@@ -66,7 +66,7 @@ func (a *Archive) ListHead(ctx context.Context) (Head, error) {
 // ReadHead completes the result of ListHead. It returns ErrHeadChanged if that object has been pruned since.
 func (a *Archive) ReadHead(ctx context.Context, head Head) (Head, error) {
 	if head.Generation == 0 {
-		return head, nil
+		return a.findHeadOfEmptyLog(ctx, head)
 	}
 	object, err := a.readLogObject(ctx, logPosition{head.Generation, head.FirstIndex})
 	if err == nil {
@@ -78,6 +78,24 @@ func (a *Archive) ReadHead(ctx context.Context, head Head) (Head, error) {
 		return Head{}, err
 	}
 	return head, nil
+}
+
+// findHeadOfEmptyLog returns empty only if there is no snapshot either. Pruning never empties the log, so otherwise its
+// objects are lost or unlisted. The head is then corrupt, and at the snapshot's index or later.
+func (a *Archive) findHeadOfEmptyLog(ctx context.Context, empty Head) (Head, error) {
+	newest, err := a.findManifest(ctx)
+	if errors.Is(err, ErrCorrupt) {
+		newest = &manifest{generation: 1} // Any generation may follow it.
+	} else if err != nil {
+		return Head{}, err
+	}
+	if newest == nil {
+		return empty, nil
+	}
+	if err := a.CheckHead(ctx, empty); err != nil {
+		return Head{}, err
+	}
+	return Head{Incarnation: empty.Incarnation, Generation: newest.generation, FirstIndex: newest.index, IsCorrupt: true}, nil
 }
 
 // CheckHead returns nil if head is still the newest object, in the same incarnation of the store, and ErrHeadChanged

@@ -2,13 +2,18 @@ package walarchive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // statePartPrefix is reserved for the parts of the state database, whose names sort in key order.
 const statePartPrefix = "state/"
+
+// maxPartAttempts keeps a store that fails some requests from failing every window of DecodeParts.
+const maxPartAttempts = 4
 
 // Snapshot is a group's state at one index: its state database, and named parts with its other data. It is safe for
 // concurrent use. A read returns ErrPruned if a newer snapshot has replaced the part, and otherwise ErrCorrupt for a
@@ -22,7 +27,17 @@ type Snapshot struct {
 	archive  *Archive
 	manifest *manifest
 	parts    []part // sorted by name
+	// consumedCount is the number of parts that DecodeParts has passed on.
+	consumedCount atomic.Int64
 }
+
+// Equal reports whether other has the same parts.
+func (s *Snapshot) Equal(other *Snapshot) bool {
+	return s.manifest.sequence == other.manifest.sequence && slices.Equal(s.parts, other.parts)
+}
+
+// GetConsumedCount returns the number of parts that DecodeParts and ReadState have passed on, as a measure of progress.
+func (s *Snapshot) GetConsumedCount() int64 { return s.consumedCount.Load() }
 
 func (a *Archive) newSnapshot(root *manifest, parts []part) *Snapshot {
 	snapshot := &Snapshot{Generation: root.generation, Index: root.index, Metadata: root.metadata, archive: a, manifest: root, parts: parts}
@@ -98,8 +113,12 @@ func (s *Snapshot) ReadPart(ctx context.Context, name string) ([]byte, error) {
 	if !exists {
 		return nil, fmt.Errorf("%w: snapshot %d has no part %q", ErrCorrupt, s.manifest.sequence, name)
 	}
-	data, err := s.archive.readBlob(ctx, s.parts[index].blob)
-	return data, s.archive.classifySnapshotError(ctx, s.manifest.sequence, err)
+	for attempt := 1; ; attempt++ {
+		data, err := s.archive.readBlob(ctx, s.parts[index].blob)
+		if err == nil || errors.Is(err, ErrCorrupt) || attempt == maxPartAttempts || ctx.Err() != nil {
+			return data, s.archive.classifySnapshotError(ctx, s.manifest.sequence, err)
+		}
+	}
 }
 
 // DecodeParts fetches and decodes parts in parallel, and passes the results to consume in the order of names. It fetches
@@ -111,7 +130,7 @@ func DecodeParts[T any](ctx context.Context, s *Snapshot, names []string, decode
 		results := make([]T, len(window))
 		err := s.archive.runInParallel(ctx, 1+len(window), func(ctx context.Context, index int) (err error) {
 			if index == 0 {
-				return consumeAll(ctx, decoded, consume)
+				return consumeAll(ctx, s, decoded, consume)
 			}
 			data, err := s.ReadPart(ctx, window[index-1])
 			if err != nil {
@@ -130,7 +149,7 @@ func DecodeParts[T any](ctx context.Context, s *Snapshot, names []string, decode
 	return nil
 }
 
-func consumeAll[T any](ctx context.Context, results []T, consume func(T) error) error {
+func consumeAll[T any](ctx context.Context, s *Snapshot, results []T, consume func(T) error) error {
 	for _, result := range results {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -138,11 +157,13 @@ func consumeAll[T any](ctx context.Context, results []T, consume func(T) error) 
 		if err := consume(result); err != nil {
 			return err
 		}
+		s.consumedCount.Add(1)
 	}
 	return nil
 }
 
 // ReadState passes the state database to write, in key order, as representations of Pebble batches. write may keep them.
-func (s *Snapshot) ReadState(ctx context.Context, write func(pebbleBatchRepr []byte) error) error {
-	return DecodeParts(ctx, s, s.ListParts(statePartPrefix), func(data []byte) ([]byte, error) { return data, nil }, write)
+// It omits the first skippedCount, which an earlier call has passed.
+func (s *Snapshot) ReadState(ctx context.Context, skippedCount int, write func(pebbleBatchRepr []byte) error) error {
+	return DecodeParts(ctx, s, s.ListParts(statePartPrefix)[skippedCount:], func(data []byte) ([]byte, error) { return data, nil }, write)
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,7 +23,7 @@ type recordKind byte
 
 const (
 	recordSegment   recordKind = iota + 1 // term and index of segment.previous, segment.reset
-	recordHardState                       // term, vote, override; a byte of flags and the membership, unless they are zero
+	recordHardState                       // term, vote, override; a byte of flags, the membership and the missing head, up to the last that is not zero
 	recordEntry                           // term, index, 0; the entry's data
 )
 
@@ -45,6 +46,8 @@ type HardState struct {
 	IsCut bool
 	// Membership is the newest that any replica is known to have applied.
 	Membership Membership
+	// MissingHead is the latest head of the archive that the replica has known to be beyond its log, until it is ready.
+	MissingHead ArchiveHead
 }
 
 const (
@@ -65,7 +68,9 @@ func (h *HardState) encodeRecord() logRecord {
 	if h.IsCut {
 		flags |= flagCut
 	}
-	if h.Membership != (Membership{}) {
+	if h.MissingHead != (ArchiveHead{}) {
+		record.data = slices.Concat([]byte{flags}, rpc.Encode(&h.Membership), rpc.Encode(&h.MissingHead))
+	} else if h.Membership != (Membership{}) {
 		record.data = append([]byte{flags}, rpc.Encode(&h.Membership)...)
 	} else if flags != 0 {
 		record.data = []byte{flags}
@@ -79,8 +84,12 @@ func (r *logRecord) decodeHardState() (state HardState, err error) {
 		state.Incomplete, state.OverridePending = r.data[0]&flagIncomplete != 0, r.data[0]&flagOverridePending != 0
 		state.IsCut = r.data[0]&flagCut != 0
 	}
+	var rest []byte
 	if len(r.data) > 1 {
-		_, err = state.Membership.UnmarshalMsg(r.data[1:])
+		rest, err = state.Membership.UnmarshalMsg(r.data[1:])
+	}
+	if err == nil && len(rest) > 0 {
+		_, err = state.MissingHead.UnmarshalMsg(rest)
 	}
 	return state, err
 }

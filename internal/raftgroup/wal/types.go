@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file types.go -o types_gen.go -io=false -tests=false
-//msgp:vartuple Position Membership GenerationStart
+//msgp:vartuple Position Membership GenerationStart ArchiveHead
 
 // Position identifies a log entry.
 type Position struct {
@@ -28,6 +28,14 @@ type Membership struct {
 	VoterCount int
 	// IsGrowing means that the next membership may add a voter.
 	IsGrowing bool
+}
+
+// ArchiveHead identifies the last entry of the WAL archive at some time. Its zero value is none.
+type ArchiveHead struct {
+	Generation uint64
+	// Term and Checksum are 0 if the entry's object is unreadable. Index is then the first of that object.
+	Term, Index uint64
+	Checksum    uint32
 }
 
 // GenerationStart is the payload of an EntryGeneration.

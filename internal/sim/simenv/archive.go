@@ -28,6 +28,8 @@ type ArchiveServer struct {
 	// InterceptCreate, unless it is nil, sees each create. If it returns true, the caller gets an error, and the object
 	// arrives only when deliver is called.
 	InterceptCreate func(from, name string, deliver func()) bool
+	// InterceptRead, unless it is nil, sees each Get with its name and each List with its prefix. An error fails the call.
+	InterceptRead func(from, name string) error
 }
 
 // NewArchiveServer returns a server with an empty store.
@@ -109,8 +111,15 @@ func (c archiveClient) Create(ctx context.Context, incarnation uint64, name stri
 	return c.server.Store.Create(ctx, incarnation, name, data)
 }
 
+func (c archiveClient) checkRead(name string, isUrgent bool) error {
+	if err := c.checkConnection(isUrgent); err != nil || c.server.InterceptRead == nil {
+		return err
+	}
+	return c.server.InterceptRead(c.process.machine.Name, name)
+}
+
 func (c archiveClient) Get(ctx context.Context, name string) ([]byte, error) {
-	if err := c.checkConnection(false); err != nil {
+	if err := c.checkRead(name, false); err != nil {
 		return nil, err
 	}
 	if c.server.IsUnreadable != nil && c.server.IsUnreadable(name) {
@@ -120,7 +129,7 @@ func (c archiveClient) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (c archiveClient) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {
-	if err := c.checkConnection(walarchive.IsLogName(prefix)); err != nil {
+	if err := c.checkRead(prefix, walarchive.IsLogName(prefix)); err != nil {
 		return nil, 0, err
 	}
 	return c.server.Store.List(ctx, prefix, startAfter, limit)

@@ -32,7 +32,11 @@ func (s scenario) overrideDataLoss(g *group) {
 	} else if s.violation != nil { // It has ended the wait.
 		s.t.Fatal(s.violation)
 	}
-	index := slices.IndexFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) })
+	advice := raftgroup.OverrideAdvice
+	if s.archive != nil && s.archive.IsDown {
+		advice = "only if it is permanently lost"
+	}
+	index := slices.IndexFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, advice) })
 	if index < 0 {
 		s.t.Fatalf("no replica asks for an override (violation: %v)\n%s", s.violation, s.describeNodes())
 	}

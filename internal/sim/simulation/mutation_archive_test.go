@@ -24,6 +24,11 @@ func listArchiveMutations() []mutation {
 		},
 		{"no replay at the start", "raftgroup/replay.go", "if s.config.Archive == nil || summary.highest", "if true || summary.highest", raftTests, "TestGroupReturnsFromItsArchive", "timeout of"},
 		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "is missing a committed command"},
+		{"missing head forgotten", "raftgroup/missinghead.go", "if !s.opened || ", "if true || ", raftTests, "TestReplaySeeds", "fork at|stale read|advised"},
+		{
+			"failing archive taken for a lost one", "raftgroup/replay.go", "case s.config.Archive == nil || p.result != nil &&", "case true || p.result != nil &&",
+			raftTests, "TestReplaySeeds", "fork at|stale read|advised",
+		},
 		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "is missing a committed command"},
 		{"checksums of entries ignored", "raftgroup/wal/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
 		{"no suspension", "raftgroup/suspension.go", "(hasFailed || isAnnounced)", "(hasFailed && false || isAnnounced)", raftTests, "TestFailedArchiveDelays", "timeout of"},

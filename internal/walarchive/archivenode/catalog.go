@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +15,9 @@ import (
 type catalog struct {
 	options     DiskOptions
 	incarnation uint64
+	// unreadableSegments is constant after the load. checkCount numbers the calls of checkUnreadableBlocks.
+	unreadableSegments []*segment
+	checkCount         atomic.Uint64
 
 	mutex       sync.Mutex
 	directories map[string]*objectDirectory // by "GROUP/KIND/"
@@ -37,6 +41,17 @@ func (c *catalog) close() {
 	for _, directory := range c.directories {
 		directory.closeWriter()
 	}
+}
+
+// checkUnreadableBlocks reads one such block of each segment again, because the error may have been transient.
+func (c *catalog) checkUnreadableBlocks() error {
+	rank := c.checkCount.Add(1)
+	for _, unreadable := range c.unreadableSegments {
+		if err := unreadable.checkUnreadableBlock(c.options.FS, rank); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *catalog) countObjects() map[string]int {

@@ -26,6 +26,8 @@ type objectDirectory struct {
 	path       string
 	prefix     string // "GROUP/KIND/"
 	isCreated  atomic.Bool
+	// unreadableSegments may have objects that loadObjects has not listed.
+	unreadableSegments []*segment
 
 	// changeMutex makes a change of a file and of locations one step for other changes. It is held during I/O.
 	changeMutex       sync.Mutex
@@ -76,6 +78,9 @@ func (d *objectDirectory) loadObjects(fileNames []string, isWritable bool) error
 			d.setLocation(lastName, last)
 		}
 		d.lastSegmentNumber = number
+		if len(loaded.unreadableOffsets) > 0 {
+			d.unreadableSegments = append(d.unreadableSegments, loaded)
+		}
 		if !hasCorruptTail || len(headers) > 0 {
 			segments = append(segments, loaded)
 		}

@@ -2,6 +2,7 @@
 package archivenode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,6 +104,7 @@ func (s *DiskStore) loadCatalog() error {
 		if err := directory.loadObjects(fileNames, true); err != nil {
 			return err
 		}
+		loaded.unreadableSegments = append(loaded.unreadableSegments, directory.unreadableSegments...)
 		// A process that died after a rename has left an object that is visible, but not yet durable.
 		return s.createDirectory(prefix, directory)
 	})
@@ -214,8 +216,8 @@ func (s *DiskStore) Delete(_ context.Context, name string) error {
 	return s.runOperation(func(current *catalog) error { return current.getDirectory(prefix).deleteObject(fileName) })
 }
 
-// CheckDirectory starts a new incarnation if the store's directory has been deleted, and returns the number of objects
-// of each group.
+// CheckDirectory starts a new incarnation if the store's directory has been deleted, or an unreadable block has become
+// readable. It returns the number of objects of each group.
 func (s *DiskStore) CheckDirectory() (objectCounts map[string]int, err error) {
 	err = s.runOperation(func(current *catalog) error {
 		objectCounts = current.countObjects()
@@ -223,7 +225,7 @@ func (s *DiskStore) CheckDirectory() (objectCounts map[string]int, err error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: %w", errMismatch, err)
 		}
-		return err
+		return cmp.Or(err, current.checkUnreadableBlocks())
 	})
 	return objectCounts, err
 }

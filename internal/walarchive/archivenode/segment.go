@@ -46,6 +46,8 @@ type segment struct {
 	size   atomic.Int64 // of the file
 	// objectCount is the number of listed objects in the segment. It belongs to objectDirectory.changeMutex.
 	objectCount int
+	// unreadableOffsets are the blocks that scanRecords could not read.
+	unreadableOffsets []int64
 }
 
 func formatSegmentName(number uint64) string { return fmt.Sprintf("%s%016x", segmentPrefix, number) }
@@ -116,8 +118,11 @@ func (s *segment) scanRecords(file vfs.File) (headers []recordHeader, hasCorrupt
 		count, err := file.ReadAt(encoded, offset)
 		if errors.Is(err, io.EOF) && count < headerBytes {
 			break
-		} else if err != nil && count < headerBytes && !durablefile.IsUnreadable(err) {
-			return nil, false, err
+		} else if err != nil && count < headerBytes {
+			if !durablefile.IsUnreadable(err) {
+				return nil, false, err
+			}
+			s.unreadableOffsets = append(s.unreadableOffsets, offset)
 		}
 		if header, isValid := s.parseHeader(encoded[:count]); isValid && header.offset == offset {
 			headers = append(headers, header)
@@ -138,6 +143,20 @@ func (s *segment) scanRecords(file vfs.File) (headers []recordHeader, hasCorrupt
 		headers = headers[:len(headers)-1]
 	}
 	return headers, hasCorruptTail, err
+}
+
+// checkUnreadableBlock returns errMismatch if the unreadable block with the given rank, modulo their number, is readable now.
+func (s *segment) checkUnreadableBlock(fileSystem vfs.FS, rank uint64) error {
+	file, err := fileSystem.Open(s.path)
+	if err != nil {
+		return nil // It has been pruned, or still fails.
+	}
+	defer file.Close()
+	offset := s.unreadableOffsets[rank%uint64(len(s.unreadableOffsets))]
+	if _, err := file.ReadAt(make([]byte, headerBytes), offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has become readable at offset %d", errMismatch, s.path, offset)
 }
 
 // isRecordTorn reports whether the file ends within the record, or the record fails its checksum and has a sector of zeros.

@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/walarchive"
@@ -152,4 +154,28 @@ func FuzzSegment(f *testing.F) {
 			}
 		}))
 	})
+}
+
+func TestSegmentIsListedOnceItsReadErrorsEnd(t *testing.T) {
+	root, isFailing := t.TempDir(), true
+	first := NewDiskStore(makeOptions(vfs.Default, root))
+	appendObjects(t, first, 0, 3, 100)
+	first.Close()
+	store := NewDiskStore(makeOptions(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	})), root))
+	defer store.Close()
+	_, failingIncarnation := listLog(t, store)
+	testutil.Must(store.CheckDirectory())
+	if _, incarnation := listLog(t, store); incarnation != failingIncarnation {
+		t.Error("the store has started an incarnation, although the blocks are still unreadable")
+	}
+	isFailing = false
+	testutil.Must(store.CheckDirectory())
+	if names, incarnation := listLog(t, store); len(names) != 3 || incarnation == failingIncarnation {
+		t.Errorf("the store lists %q in incarnation %d, expected 3 names in another than %d", names, incarnation, failingIncarnation)
+	}
 }

@@ -121,7 +121,8 @@ func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
 func (s *Store) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, MaxKeys: limit}
+	// With a limit of 1, MinIO returns only the object of a directory, and says that there is no further page.
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, MaxKeys: max(limit, 2)}
 	if startAfter > prefix {
 		if !strings.HasPrefix(startAfter, prefix) {
 			return nil, incarnation, nil

@@ -61,3 +61,12 @@ func TestMisaddressedBucketIsNotAnEmptyOne(t *testing.T) {
 		t.Errorf("the bucket has the keys %q, expected none", keys)
 	}
 }
+
+func TestDirectoryObjectHidesNoName(t *testing.T) {
+	store := testutil.Must(New(s3test.StartMinIO(t).Config, "prefix", "group"))
+	testutil.RequireNoError(t, store.Create(t.Context(), incarnation, objectName, []byte("content")))
+	testutil.RequireNoError(t, store.putIfAbsent(t.Context(), "group/log/", nil))
+	if names, _, err := store.List(t.Context(), "group/log/", "", 1); err != nil || len(names) != 1 || names[0] != objectName {
+		t.Errorf("List = %q, %v, expected %q", names, err, objectName)
+	}
+}
