@@ -48,5 +48,8 @@ func newFakeSequencer() *rpc.Mux {
 		return readerapi.EntryReport{Entry: entries[request.Serial.LogNumber()-1][request.Serial.Index()].Entry}
 	})
 	respondWith(mux, sequencerapi.GetShardPosition, func(*sequencerapi.ShardRequest) (position sequencerapi.ShardPosition) { return position })
+	respondWith(mux, sequencerapi.StoreRestrictions, func(batch *sequencerapi.RestrictionBatch) sequencerapi.RestrictionCursor {
+		return sequencerapi.RestrictionCursor{Number: batch.Records[len(batch.Records)-1].Number}
+	})
 	return mux
 }

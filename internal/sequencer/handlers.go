@@ -23,6 +23,8 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetShardPosition, (*leader).handleGetShardPosition)
 	handleAsVerifiedLeader(s, mux, sequencerapi.ListAccounts, (*leader).handleListAccounts)
+	handleAsVerifiedLeader(s, mux, sequencerapi.StoreRestrictions, (*leader).handleStoreRestrictions)
+	handleAsVerifiedLeader(s, mux, sequencerapi.ListRestrictions, (*leader).handleListRestrictions)
 	handleAsVerifiedLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)

@@ -21,6 +21,17 @@ func (l *leader) handleListAccounts(request *sequencerapi.AccountsRequest, reply
 	})
 }
 
+func (l *leader) handleStoreRestrictions(batch *sequencerapi.RestrictionBatch, reply func(*sequencerapi.RestrictionCursor, error)) {
+	l.propose(&state.Command{Restrictions: batch}, replyWithResult(reply))
+}
+
+func (l *leader) handleListRestrictions(request *sequencerapi.RestrictionsRequest, reply func(*sequencerapi.RestrictionPage, error)) {
+	replyLinearizably(l, reply, func() (*sequencerapi.RestrictionPage, error) {
+		page, err := state.ListRestrictions(l.replica.State(), request)
+		return page, markUnavailable(err)
+	})
+}
+
 // handleGetSealedSize signs the size of the last committed seal (I1), which it reads after the nonces
 // of the request were chosen.
 func (l *leader) handleGetSealedSize(request *sequencerapi.SealedSizeRequest, reply func(*sequencerapi.SealedSizeReply, error)) {

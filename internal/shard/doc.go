@@ -23,8 +23,9 @@
 //     orders, so an order that a reply has shown as expired makes no further progress (leader_time.go).
 //   - No reply reveals the key change, deactivation or suspension of an account while a frontend may still have a lease on
 //     the earlier version (leaseTracker).
-//   - A stored command has the same effect in every later release. A new rule is therefore a check of the leader before it
-//     proposes, or depends on a field that earlier commands do not have.
+//   - No reply reveals a key change or a deactivation before a sequencer has a copy of it (restrictionCopier).
+//   - A stored command has the same effect in every later release, apart from marking a record for that copy. A new rule is
+//     therefore a check of the leader before it proposes, or depends on a field that earlier commands do not have.
 //
 // The backlog and all queues are bounded (I6). A leader keeps nothing durable outside the state, so its successor continues
 // from the state alone. A replica whose read fails halts and reopens its disk, so that another one leads.

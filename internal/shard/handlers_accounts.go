@@ -124,12 +124,18 @@ func (a *accountHandlers) respondWithAccount(request *shardapi.AccountRequest, r
 			result.OrderAgeSeconds = s.state.GetMetadata().Time - s.state.GetMetadata().FirstOrderTime
 		}
 	}
+	l := s.leader
 	release := func(err error) {
-		if err != nil {
+		switch {
+		case err != nil:
 			reply(nil, err)
-			return
+		case result.Account == nil || result.Account.Version == 0:
+			reply(result, nil)
+		case l == nil:
+			reply(nil, rpc.NotLeaderError{})
+		default:
+			a.leases.release(result.Account, func() { l.awaitCopy(id, s.loop.Monotonic()+callTimeout, func(err error) { reply(result, err) }) })
 		}
-		a.leases.release(result.Account, func() { reply(result, nil) })
 	}
 	s.reads.queueRead(&s.reads.pointReads, func(reader writebuffer.Reader) (err error) {
 		result.Account, err = state.GetAccount(reader, id)

@@ -24,7 +24,7 @@ const (
 var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with the sequencer's records", rpc.ErrUnavailable)
 
 // historyCheck asks the sequencer of every active CA, once in each history of the Raft group, how far it has logged this shard's
-// entries. It has only what the shard has committed, so a position that the shard is missing proves a loss, which the replicas cannot tell if all
+// entries and stored its restrictions. It has only what the shard has committed, so a position that the shard is missing proves a loss, which the replicas cannot tell if all
 // their disks are old or empty.
 //
 // Until the result is committed the shard finalizes no order and submits no run, so neither position moves, and no order gets a
@@ -113,6 +113,8 @@ func (h *historyChecker) describeStreamLoss(own state.Stream, logged *sequencera
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
+	case logged.LastRestriction > h.state.GetRestrictionLimit():
+		return "the sequencer has key changes, deactivations, suspensions or rules of this shard that its replicas are missing"
 	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && h.isMissingCopy(accounts):
 		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas are missing", accounts.Index, accounts.Term)
 	}
@@ -188,7 +190,7 @@ func (h *historyChecker) fetchLoggedPositions(check *historyCheck) {
 }
 
 // pollLostLog records each log that a sequencer loses during a checked history, so that the next check passes. It asks the
-// active CAs in turn, from caIndex.
+// active CAs in turn, from caIndex, and also tells the copier what each has.
 func (l *leader) pollLostLog(caIndex int) {
 	caIndex %= len(l.config.Sequencers)
 	historyID, _ := l.replica.GetHistory()
@@ -203,6 +205,9 @@ func (l *leader) pollLostLog(caIndex int) {
 	request := &sequencerapi.ShardRequest{Shard: l.config.Number}
 	sequencerapi.GetShardPosition.Go(sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		l.after(0, func() {
+			if err == nil {
+				l.copier.observeCursor(caIndex, logged.LastRestriction)
+			}
 			var positions loggedPositions
 			if positions[caIndex] = logged; err != nil || l.history.findUnknownLostLog(&positions) == 0 {
 				repeat(err)
@@ -236,15 +241,20 @@ func (l *leader) completeHistoryCheck(historyID uint64, logged *loggedPositions)
 			return
 		}
 		l.after(0, l.handleBacklogGrowth)
+		l.after(0, l.copier.resume)
 	}
-	l.after(0, func() {
-		l.restoreAccounts(cmp.Or(logged[0], new(sequencerapi.ShardPosition)).Accounts, func(err error) {
+	continueWith := func(step func()) func(error) {
+		return func(err error) {
 			if err != nil || l.stopped {
 				finish(err)
 				return
 			}
-			l.proposeCheckedHistory(historyID, logged, finish)
-		})
+			step()
+		}
+	}
+	commitCheck := continueWith(func() { l.proposeCheckedHistory(historyID, logged, finish) })
+	l.after(0, func() {
+		l.restoreAccounts(cmp.Or(logged[0], new(sequencerapi.ShardPosition)).Accounts, continueWith(func() { l.restoreRestrictions(logged, 0, commitCheck) }))
 	})
 }
 

@@ -19,6 +19,7 @@ type leader struct {
 	*Shard
 	stopped    bool
 	submitters []*submitter // by CA
+	copier     *restrictionCopier
 	// isCompletingCheck is set from completeHistoryCheck until that fails.
 	isCompletingCheck bool
 
@@ -46,7 +47,9 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.GetTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.claimGroups = make(map[shardapi.Thumbprint]*claimGroup)
+	l.copier = newRestrictionCopier(l)
 	l.after(0, l.handleBacklogGrowth)
+	l.after(0, l.copier.resume)
 	l.after(0, l.compareEarlierRecords)
 	l.after(0, l.recordCheckedEnd)
 	l.after(lostLogInterval, func() { l.pollLostLog(0) })

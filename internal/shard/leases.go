@@ -33,13 +33,11 @@ func (t *leaseTracker) withholdAccount(id shardapi.AccountID) {
 // withholdAll covers the changes that a loaded state contains, whose times are unknown.
 func (t *leaseTracker) withholdAll() { t.allWithheldUntil = t.loop.Monotonic() + shardapi.WithholdTime }
 
-// release calls reply once account, which may be nil, can be revealed.
+// release calls reply once account can be revealed.
 func (t *leaseTracker) release(account *shardapi.Account, reply func()) {
-	if account != nil && account.Version > 0 {
-		if delay := max(t.withheldUntil[account.ID], t.allWithheldUntil) - t.loop.Monotonic(); delay > 0 {
-			t.loop.After(delay, reply)
-			return
-		}
+	if delay := max(t.withheldUntil[account.ID], t.allWithheldUntil) - t.loop.Monotonic(); delay > 0 {
+		t.loop.After(delay, reply)
+		return
 	}
 	reply()
 }

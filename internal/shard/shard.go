@@ -57,7 +57,9 @@ func Start(config Config) (*Shard, error) {
 	s.metrics.activity.Serve(config.Raft.Mux)
 	s.accounts = accountHandlers{shard: s, leases: leaseTracker{loop: s.loop}}
 	s.audit = auditHandlers{shard: s}
-	s.state = state.New(config.Number, state.Observer{OnAccountRestricted: s.accounts.leases.withholdAccount, OnOrderCreated: s.reads.prefetchSources})
+	s.state = state.New(config.Number, state.Observer{
+		OnAccountRestricted: s.accounts.leases.withholdAccount, OnOrderCreated: s.reads.prefetchSources, OnRestrictionPending: s.handlePendingRestriction,
+	})
 	config.Raft.StateMachine = s
 	config.Raft.DeferCommitNotices, config.Raft.DeferSpareFollowers = true, true
 	var err error

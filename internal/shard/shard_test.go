@@ -51,6 +51,8 @@ type fakeSequencer struct {
 	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
 	accountCopy  []sequencerapi.AccountRecord
 	copyPosition sequencerapi.CopyPosition
+	// restrictions has every stored version, in the order of their numbers. StoreRestrictions fails with positionError too.
+	restrictions []sequencerapi.Restriction
 	// timePerRunByte delays a run and the requests behind it, until linkIdleTime.
 	timePerRunByte, linkIdleTime time.Duration
 }
@@ -105,9 +107,13 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	})
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 		loop.Post(func() {
-			reply(&sequencerapi.ShardPosition{Epoch: f.epoch, NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition, LostLogNumber: f.lostLogNumber}, f.positionError)
+			reply(&sequencerapi.ShardPosition{
+				Epoch: f.epoch, NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition, LostLogNumber: f.lostLogNumber,
+				LastRestriction: f.getLastRestriction(),
+			}, f.positionError)
 		})
 	})
+	f.registerRestrictionHandlers(mux, loop)
 	sequencerapi.ListAccounts.Handle(mux, func(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {
 		index := slices.IndexFunc(f.accountCopy, func(record sequencerapi.AccountRecord) bool { return bytes.Compare(record.Key, request.StartKey) >= 0 })
 		page := &sequencerapi.AccountPage{Records: f.accountCopy[index : index+1]}

@@ -5297,6 +5297,404 @@ func (z *RestoredHead) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Restriction) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendBytes(o, z.Value)
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restriction) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Restriction) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestrictionBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Shard)
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Records[za0001].Key)
+		o = msgp.AppendBytes(o, z.Records[za0001].Value)
+		o = msgp.AppendUint64(o, z.Records[za0001].Number)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestrictionBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]Restriction, zb0002)
+		}
+		for za0001 := range z.Records {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Records[za0001].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Records[za0001].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Value)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Records[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Number")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestrictionBatch) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value) + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RestrictionCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestrictionCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RestrictionCursor) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestrictionPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Records[za0001].Key)
+		o = msgp.AppendBytes(o, z.Records[za0001].Value)
+		o = msgp.AppendUint64(o, z.Records[za0001].Number)
+	}
+	o = msgp.AppendBytes(o, z.NextKey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestrictionPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]Restriction, zb0002)
+		}
+		for za0001 := range z.Records {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Records[za0001].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Records[za0001].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Value)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Records[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Number")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NextKey, bts, err = msgp.ReadBytesBytes(bts, z.NextKey)
+		if err != nil {
+			err = msgp.WrapError(err, "NextKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestrictionPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value) + msgp.Uint64Size
+	}
+	s += msgp.BytesPrefixSize + len(z.NextKey)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestrictionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Shard)
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendBytes(o, z.StartKey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestrictionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartKey, bts, err = msgp.ReadBytesBytes(bts, z.StartKey)
+		if err != nil {
+			err = msgp.WrapError(err, "StartKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestrictionsRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.StartKey)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -6584,8 +6982,8 @@ func (z *SetBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.NextSequence)
 	// array header, size 3
@@ -6594,6 +6992,7 @@ func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Accounts.Term)
 	o = msgp.AppendUint64(o, z.Accounts.Index)
 	o = msgp.AppendUint16(o, z.LostLogNumber)
+	o = msgp.AppendUint64(o, z.LastRestriction)
 	return
 }
 
@@ -6672,6 +7071,14 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastRestriction, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRestriction")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6686,7 +7093,7 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardPosition) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint16Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
 	return
 }
 

@@ -22,4 +22,6 @@ type ShardPosition struct {
 	// LostLogNumber is the last log that was closed after a halt while the shard existed, or 0. Epoch and NextSequence
 	// may omit any entry of that log, so they cannot confirm a state from before its closing.
 	LostLogNumber uint16
+	// LastRestriction is the shard's RestrictionCursor.Number.
+	LastRestriction uint64
 }

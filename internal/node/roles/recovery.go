@@ -78,7 +78,7 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 		return append(effects, sequencerEffects...), !isServing, err
 	}
 	if !isServing {
-		effects = append(effects, "Lost key changes and deactivations are undone. The shard fails its open orders, and every name needs a new validation.")
+		effects = append(effects, "Key changes, deactivations, suspensions and rules return from the sequencer. The shard fails its open orders, and every name needs a new validation.")
 	}
 	return effects, !isServing, nil
 }

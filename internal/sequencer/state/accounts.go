@@ -13,13 +13,16 @@ import (
 // Shards of format version 2 copied their account records to the sequencer. The copy stays as it was at the upgrade, for
 // a shard that is restored from a backup of that version.
 
-// maxScannedAccountCount bounds the time for which one ListAccounts call occupies the loop.
+// maxScannedAccountCount bounds the time for which one page occupies the loop.
 const maxScannedAccountCount = 4096
 
 // The byte after the shard number in a key of prefixAccounts.
 const (
 	partCopyPosition = 0 // sequencerapi.CopyPosition
 	partAccountCopy  = 1 // the shard's key: sequencerapi.AccountCopy
+
+	partRestrictionCursor = 2 // sequencerapi.RestrictionCursor
+	partRestriction       = 3 // the shard's key: sequencerapi.Restriction
 )
 
 func makeAccountsKey(shard uint16, part byte, key []byte) []byte {
@@ -45,27 +48,39 @@ func applyAccounts(batch *pebble.Batch, accounts *sequencerapi.AccountBatch) (*s
 }
 
 // ListAccounts returns a page of a shard's account records.
-func ListAccounts(database pebble.Reader, request *sequencerapi.AccountsRequest) (*sequencerapi.AccountPage, error) {
-	page := new(sequencerapi.AccountPage)
-	lower, upper := makeAccountsKey(request.Shard, partAccountCopy, request.StartKey), makeAccountsKey(request.Shard, partAccountCopy+1, nil)
-	return page, visitKeys(database, lower, upper, func(iterator *pebble.Iterator) error {
+func ListAccounts(database pebble.Reader, request *sequencerapi.AccountsRequest) (page *sequencerapi.AccountPage, err error) {
+	page = new(sequencerapi.AccountPage)
+	page.NextKey, err = scanAccountsPage(database, request.Shard, partAccountCopy, request.StartKey, func(key, value []byte) (int, error) {
+		stored, err := rpc.Decode[sequencerapi.AccountCopy](value)
+		if err != nil || !stored.Position.IsAfter(request.After) {
+			return 0, err
+		}
+		page.Records = append(page.Records, sequencerapi.AccountRecord{Key: key, Value: stored.Value, Position: stored.Position})
+		return len(key) + len(stored.Value), nil
+	})
+	return page, err
+}
+
+// scanAccountsPage visits one page of the records in part from startKey on, and returns the first key of the next page, if any. visit
+// returns the number of bytes that it has added to the page.
+func scanAccountsPage(database pebble.Reader, shard uint16, part byte, startKey []byte, visit func(key, value []byte) (int, error)) (nextKey []byte, err error) {
+	lower, upper := makeAccountsKey(shard, part, startKey), makeAccountsKey(shard, part+1, nil)
+	err = visitKeys(database, lower, upper, func(iterator *pebble.Iterator) error {
 		scannedCount, byteCount := 0, 0
 		for iterator.First(); iterator.Valid(); iterator.Next() {
 			key := bytes.Clone(iterator.Key()[len(upper):])
 			scannedCount++
 			if scannedCount > maxScannedAccountCount || byteCount >= sequencerapi.MaxAccountBatchBytes {
-				page.NextKey = key
+				nextKey = key
 				return nil
 			}
-			stored, err := rpc.Decode[sequencerapi.AccountCopy](iterator.Value())
+			addedCount, err := visit(key, iterator.Value())
 			if err != nil {
 				return err
 			}
-			if stored.Position.IsAfter(request.After) {
-				page.Records = append(page.Records, sequencerapi.AccountRecord{Key: key, Value: stored.Value, Position: stored.Position})
-				byteCount += len(key) + len(stored.Value)
-			}
+			byteCount += addedCount
 		}
 		return nil
 	})
+	return nextKey, err
 }

@@ -233,6 +233,8 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return revoker{m}.applyCRL(c.CRL, c.Time), nil
 	case c.Accounts != nil:
 		return applyAccounts(batch, c.Accounts)
+	case c.Restrictions != nil:
+		return applyRestrictions(batch, c.Restrictions)
 	case c.AddDeferredEvents:
 		return nil, revoker{m}.applyDeferredEvents(batch, c.Time)
 	case len(c.RepeatedEvents) > 0:

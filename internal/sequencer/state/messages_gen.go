@@ -143,8 +143,8 @@ func (z *Certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -333,6 +333,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.CompressedRun)
+	if z.Restrictions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Restrictions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restrictions")
+			return
+		}
+	}
 	return
 }
 
@@ -872,6 +881,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Restrictions = nil
+		} else {
+			if z.Restrictions == nil {
+				z.Restrictions = new(sequencerapi.RestrictionBatch)
+			}
+			bts, err = z.Restrictions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restrictions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -984,6 +1012,11 @@ func (z *Command) Msgsize() (s int) {
 		s += z.IncidentSample.Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.CompressedRun)
+	if z.Restrictions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Restrictions.Msgsize()
+	}
 	return
 }
 

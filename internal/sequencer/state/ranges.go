@@ -121,7 +121,11 @@ func (v *View) ReadShardPosition(database pebble.Reader, shard uint16) (*sequenc
 	if err != nil {
 		return nil, err
 	}
-	position := &sequencerapi.ShardPosition{Accounts: *accounts}
+	restrictions, err := readRestrictionCursor(database, shard)
+	if err != nil {
+		return nil, err
+	}
+	position := &sequencerapi.ShardPosition{Accounts: *accounts, LastRestriction: restrictions.Number}
 	for i := range v.machine.Logs {
 		if int(shard) < v.machine.Logs[i].ShardCount {
 			position.LostLogNumber = uint16(i + 1)

@@ -58,6 +58,8 @@ type Command struct {
 	IncidentSample *sequencerapi.IncidentSample
 	// CompressedRun stands for Run. It is the encoding of one as an S2 block.
 	CompressedRun []byte `msg:",zerocopy"`
+	// Restrictions stands for a field of the second group.
+	Restrictions *sequencerapi.RestrictionBatch
 }
 
 // Seal is a checkpoint that the CA key may sign once it is committed (I1).

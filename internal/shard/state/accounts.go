@@ -10,10 +10,11 @@ import (
 // accountTable applies the commands that change accounts, with their key claims, key marks and failure streaks, and the rules.
 // It caches nothing, so the reads are functions that may run off the loop.
 type accountTable struct {
-	metadata     *metadataRecord
-	trails       *AuditTrails
-	onRestricted func(shardapi.AccountID) // Observer.OnAccountRestricted
-	encoder      recordEncoder
+	metadata *metadataRecord
+	trails   *AuditTrails
+	shard    uint16
+	observer Observer
+	encoder  recordEncoder
 }
 
 func GetAccount(reader writebuffer.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
@@ -50,6 +51,8 @@ func (t *accountTable) claimKey(batch *writebuffer.Buffer, now time.Time, reques
 		if err := t.encoder.put(batch, makeAccountKey(account.ID), account); err != nil {
 			return err
 		}
+	} else if err := t.markRestriction(batch, makeClaimKey(request.Thumbprint), false); err != nil {
+		return err
 	}
 	t.metadata.ClaimCount++
 	if err := t.metadata.put(batch); err != nil {
@@ -63,9 +66,14 @@ func (t *accountTable) updateAccount(batch *writebuffer.Buffer, now time.Time, a
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
-	isRestricted := account.Deactivated != current.Deactivated || account.Suspended != current.Suspended || account.Thumbprint != current.Thumbprint
-	if isRestricted && t.onRestricted != nil {
-		t.onRestricted(account.ID)
+	isBySubscriber := account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint
+	if isBySubscriber || account.Suspended != current.Suspended {
+		if t.observer.OnAccountRestricted != nil {
+			t.observer.OnAccountRestricted(account.ID)
+		}
+		if err := t.markAccount(batch, account, isBySubscriber); err != nil {
+			return err
+		}
 	}
 	account.Version++
 	account.FailureHashes = current.FailureHashes

@@ -27,7 +27,13 @@ func (s *State) ListLostLogNumbers(caCount int) []uint16 {
 
 func putRestoredAccounts(batch *writebuffer.Buffer, _ time.Time, page *sequencerapi.AccountPage) error {
 	for _, record := range page.Records {
-		batch.Set(record.Key, record.Value)
+		mark, err := getRestrictionMark(batch, record.Key)
+		if err != nil {
+			return err
+		}
+		if mark.Number == 0 { // Every numbered restriction is later than the copy of format version 2.
+			batch.Set(record.Key, record.Value)
+		}
 	}
 	return nil
 }

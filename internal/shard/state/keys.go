@@ -35,6 +35,9 @@ const (
 	tableDeactivation  = 'd' // only in format version 2
 	tablePendingCopies = 'p' // only in format version 2
 
+	tableRestrictions     = 'q' // key of an account, a claim or the rules -> restrictionMark
+	tableRestrictionOrder = 'Q' // number of a restriction, that key -> nothing
+
 	// The tables of the indexes; see package hashindex.
 	tableControls, tableControlSummaries = 'C', 'D'
 	tableNameSets, tableNameSetSummaries = 'N', 'O'

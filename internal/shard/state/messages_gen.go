@@ -4,6 +4,7 @@ package state
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -701,8 +702,8 @@ func (z *Layout) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -759,6 +760,8 @@ func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.FurtherLostLogNumbers {
 		o = msgp.AppendUint16(o, z.FurtherLostLogNumbers[za0004])
 	}
+	o = msgp.AppendUint64(o, z.LastRestriction)
+	o = msgp.AppendUint64(o, z.CopiedRestriction)
 	return
 }
 
@@ -1030,6 +1033,22 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastRestriction, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRestriction")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopiedRestriction, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiedRestriction")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1058,7 +1077,122 @@ func (z *Metadata) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FurtherLostLogNumbers) * (msgp.Uint16Size))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FurtherLostLogNumbers) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestrictionCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingKeys)))
+	for za0001 := range z.PendingKeys {
+		o = msgp.AppendBytes(o, z.PendingKeys[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Restored)))
+	for za0002 := range z.Restored {
+		o, err = z.Restored[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restored", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.RestoredNumber)
+	o = msgp.AppendUint64(o, z.CopiedNumber)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestrictionCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingKeys")
+			return
+		}
+		if cap(z.PendingKeys) >= int(zb0002) {
+			z.PendingKeys = (z.PendingKeys)[:zb0002]
+		} else {
+			z.PendingKeys = make([][]byte, zb0002)
+		}
+		for za0001 := range z.PendingKeys {
+			z.PendingKeys[za0001], bts, err = msgp.ReadBytesBytes(bts, z.PendingKeys[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "PendingKeys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restored")
+			return
+		}
+		if cap(z.Restored) >= int(zb0003) {
+			z.Restored = (z.Restored)[:zb0003]
+		} else {
+			z.Restored = make([]sequencerapi.Restriction, zb0003)
+		}
+		for za0002 := range z.Restored {
+			bts, err = z.Restored[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restored", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RestoredNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoredNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopiedNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiedNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestrictionCommand) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.PendingKeys {
+		s += msgp.BytesPrefixSize + len(z.PendingKeys[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Restored {
+		s += z.Restored[za0002].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1333,6 +1467,68 @@ func (z *indexRecord) Msgsize() (s int) {
 	} else {
 		s += z.Account.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z restrictionMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendBool(o, z.IsPending)
+	o = msgp.AppendBool(o, z.IsRequired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *restrictionMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPending, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRequired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRequired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z restrictionMark) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple Metadata Stream Span validationRecord indexRecord CertifiedCommand Comparison ExpireCommand HistoryProgress Diversion Layout
+//msgp:vartuple Metadata Stream Span validationRecord indexRecord CertifiedCommand Comparison ExpireCommand HistoryProgress Diversion Layout restrictionMark RestrictionCommand
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -52,6 +52,8 @@ type Metadata struct {
 	RuleVersion uint64
 	// FurtherLostLogNumbers is LostLogNumber for the CAs from the second. It may be shorter than their list.
 	FurtherLostLogNumbers []uint16
+	// LastRestriction is the highest number of a restriction. A sequencer has stored those up to CopiedRestriction.
+	LastRestriction, CopiedRestriction uint64
 }
 
 // Layout describes the state at the time from which commands write to the indexes.
@@ -138,6 +140,22 @@ type HistoryProgress struct {
 	LostLogNumber    uint16
 
 	FurtherLostLogNumbers []uint16
+}
+
+// restrictionMark describes the last restriction of one record.
+type restrictionMark struct {
+	Number    uint64 // 0 before the first
+	IsPending bool   // The record has a later restriction without a number.
+	// IsRequired means that no reply reveals the record before a sequencer has it.
+	IsRequired bool
+}
+
+// RestrictionCommand numbers the records at PendingKeys, and stores the Restored ones. RestoredNumber and CopiedNumber raise
+// Metadata.LastRestriction and Metadata.CopiedRestriction.
+type RestrictionCommand struct {
+	PendingKeys                  [][]byte
+	Restored                     []sequencerapi.Restriction
+	RestoredNumber, CopiedNumber uint64
 }
 
 // ExpireCommand deletes the records that are past their retention.

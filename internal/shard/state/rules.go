@@ -18,9 +18,18 @@ func (t *accountTable) storeRules(batch *writebuffer.Buffer, _ time.Time, reques
 	if t.metadata.RuleVersion >= request.List.Version || t.metadata.RuleVersion > request.MaxPreviousVersion {
 		return nil
 	}
-	t.metadata.RuleVersion = request.List.Version
+	if t.shard == 0 { // The frontends copy a restored list to the other shards.
+		if err := t.markRestriction(batch, []byte{tableRules}, false); err != nil {
+			return err
+		}
+	}
+	return t.putRules(batch, &request.List)
+}
+
+func (t *accountTable) putRules(batch *writebuffer.Buffer, list *shardapi.RuleList) error {
+	t.metadata.RuleVersion = list.Version
 	if err := t.metadata.put(batch); err != nil {
 		return err
 	}
-	return t.encoder.put(batch, []byte{tableRules}, &request.List)
+	return t.encoder.put(batch, []byte{tableRules}, list)
 }

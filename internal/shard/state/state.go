@@ -39,6 +39,7 @@ const (
 	CommandAppendAudit       = 15
 	CommandRecordFailure     = 20
 	CommandDeleteStreaks     = 21
+	CommandRestrictions      = 30
 
 	commandHeaderSize = 1 + 8
 )
@@ -74,6 +75,8 @@ type Observer struct {
 	// OnAccountRestricted is called when an account's key changes or the account is deactivated, suspended or resumed.
 	OnAccountRestricted func(shardapi.AccountID)
 	OnOrderCreated      func(*shardapi.Order)
+	// OnRestrictionPending is called when a record becomes a result of ListPendingRestrictions.
+	OnRestrictionPending func()
 }
 
 // New returns the state of the shard with number. The first call must be Load.
@@ -83,7 +86,7 @@ func New(number uint16, observer Observer) *State {
 	s.Controls = ControlIndex{metadata: &s.metadata, orders: &s.Orders, indexes: &s.indexes}
 	s.Orders = OrderTable{shard: number, metadata: &s.metadata, streams: &s.Streams}
 	s.Streams = StreamTable{metadata: &s.metadata}
-	s.accounts = accountTable{metadata: &s.metadata, trails: &s.Trails, onRestricted: observer.OnAccountRestricted}
+	s.accounts = accountTable{shard: number, metadata: &s.metadata, trails: &s.Trails, observer: observer}
 	s.Trails = AuditTrails{metadata: &s.metadata}
 	s.indexes = indexSet{metadata: &s.metadata}
 	return s
@@ -174,6 +177,8 @@ func (s *State) dispatchCommand(batch *writebuffer.Buffer, command []byte) error
 		return applyMessage(batch, command, s.accounts.markKeys)
 	case CommandApplyEvents:
 		return applyMessage(batch, command, s.applyEvents)
+	case CommandRestrictions:
+		return applyMessage(batch, command, s.applyRestrictionCommand)
 	case CommandRestoreAccounts:
 		return applyMessage(batch, command, putRestoredAccounts)
 	default:

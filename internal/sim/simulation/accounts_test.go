@@ -67,7 +67,7 @@ func (s scenario) restartShardRepeatedly() {
 	}
 }
 
-// The sequencer is unreachable throughout, so no change needs it, and only the archive has them.
+// The sequencer is unreachable from the deactivation on, so only the archive can supply the changes.
 func TestShardWithOnlyOldDisksKeepsADeactivation(t *testing.T) {
 	for name, injectFault := range map[string]func(s scenario, rollBackSequencer func()){
 		"shard alone":         func(scenario, func()) {},
@@ -78,8 +78,8 @@ func TestShardWithOnlyOldDisksKeepsADeactivation(t *testing.T) {
 			s := startArchivedScenario(t)
 			account, rollBackShard, rollBackSequencer := s.registerAccount(1), s.backUpGroup(s.shard), s.backUpGroup(s.sequencers)
 			order := shardapi.Order{ID: shardapi.FirstOrderID(0, s.Now()), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}}}
-			s.blockShardFromSequencer()
 			s.deactivateAndWait(account)
+			s.blockShardFromSequencer()
 			later := s.registerAccount(2)
 			later.Contact = []string{"mailto:a@a.test"}
 			callShard(s, shardapi.UpdateAccount, &later)
