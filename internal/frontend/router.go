@@ -65,7 +65,8 @@ func (f *Frontend) listEndpoints() map[string]endpoint {
 func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Response) {
 	request.Path = publichttp.TrimBasePath(request.Path, f.config.BaseURL)
 	c := &requestContext{Request: request, response: response, ctx: call.Context{
-		StartTime: time.Now().Add(-request.WaitTime), Address: request.Address, Action: request.Path, Admission: f.controller,
+		StartTime: time.Now().Add(-request.WaitTime), InputWaitTime: request.WaitTime,
+		Address: request.Address, Action: request.Path, Admission: f.controller,
 	}}
 	path, _, _ := strings.Cut(c.Path, "?") // No resource has parameters.
 	name, resource, hasResource := strings.Cut(strings.TrimPrefix(path, "/"), "/")

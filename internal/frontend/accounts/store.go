@@ -64,15 +64,16 @@ func (s *Store) FindLease(id shardapi.AccountID) (_ *Lease, found bool) {
 // request, or nil if the account does not exist. lease is a result of FindLease, or nil. isFetched means that the account was
 // read during the call.
 func (s *Store) GetLeased(ctx *call.Context, id shardapi.AccountID, lease *Lease) (_ *Account, isFetched bool, _ error) {
-	if !lease.covers(id, ctx.StartTime) {
+	receiveTime := ctx.GetReceiveTime()
+	if !lease.covers(id, receiveTime) {
 		lease, _ = s.leases.GetIfPresent(id)
 	}
-	if !lease.covers(id, ctx.StartTime) {
+	if !lease.covers(id, receiveTime) {
 		callTime := time.Now()
-		fetched, startTime, err := s.reads.fetchLease(id, ctx.StartTime.Add(-shardapi.AccountLease), ctx.GetTimeout())
+		fetched, startTime, err := s.reads.fetchLease(id, receiveTime.Add(-shardapi.AccountLease), ctx.GetTimeout())
 		return fetched, !startTime.Before(callTime), err
 	}
-	if ctx.StartTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
+	if receiveTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
 		// After a failure the lease expires, and the next request reports the error.
 		go workerpool.LogPanic(s.logger, func() { _, _ = s.Fetch(id, shardapi.AccountLease) })
 	}

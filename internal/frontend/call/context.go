@@ -34,9 +34,12 @@ const (
 // Context is the part of a request that does not depend on HTTP. Only the goroutine of the request may change it. Work that
 // outlives the request copies what it needs, and makes its RPCs with a Context that has only StartTime.
 type Context struct {
-	// StartTime is the arrival of the request, from which all its timeouts count.
+	// StartTime is the time from which all timeouts of the request count. It can precede the request's first byte, so nothing that
+	// must be current during the request depends on it; see GetReceiveTime.
 	StartTime time.Time
-	Address   netip.Addr
+	// InputWaitTime is the time from StartTime until the request was received completely.
+	InputWaitTime time.Duration
+	Address       netip.Addr
 	// Action names the request in the audit trail.
 	Action string
 	// AccountID is nil unless the signature of an account has been verified.
@@ -63,6 +66,9 @@ type AuditSubject struct {
 	Serial      mtc.Serial
 	CAIndex     int // of the issuer of Serial
 }
+
+// GetReceiveTime returns a time at which the client had sent the whole request, and had no response.
+func (c *Context) GetReceiveTime() time.Time { return c.StartTime.Add(c.InputWaitTime) }
 
 // GetTimeout returns the time left for RPCs.
 func (c *Context) GetTimeout() time.Duration { return ResponseTimeout - time.Since(c.StartTime) }
