@@ -98,6 +98,8 @@ const (
 type Controller struct {
 	cpuCount, queueLength int64
 	wake                  chan struct{} // signals that Tick is due in tickInterval
+	// waiterPool saves an allocation for each wait. It is not global, because a channel cannot leave its synctest bubble.
+	waiterPool sync.Pool
 
 	// startingOrders counts the calls of BeginOrder without an EndOrder, by the hash of a client.
 	startingOrders [counterCount]atomic.Int32
@@ -134,6 +136,7 @@ type Controller struct {
 // NewController returns the controller of a process that has cpuCount CPUs. It needs calls of Tick.
 func NewController(cpuCount int) *Controller {
 	c := &Controller{cpuCount: int64(cpuCount), queueLength: int64(min(queueLengthPerCPU*cpuCount, maxQueueLength)), wake: make(chan struct{}, 1)}
+	c.waiterPool.New = func() any { return make(channelWaiter, 1) }
 	maxSize := maxBudgetPerCPU * time.Duration(cpuCount)
 	c.cpu.budget = budget{size: initialBudget, balance: initialBudget, maxSize: maxSize}
 	c.priorities.seed, c.retries.hashKey = maphash.MakeSeed(), newKeyHasher()

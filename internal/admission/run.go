@@ -10,7 +10,7 @@ func (c *Controller) Wait(work *Work) bool { return c.WaitUnlessCanceled(work, n
 
 // WaitUnlessCanceled is Wait, but returns false once canceled is closed. The work then stays in its queue.
 func (c *Controller) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bool {
-	waiter := waiterPool.Get().(channelWaiter)
+	waiter := c.waiterPool.Get().(channelWaiter)
 	result := c.Submit(work, waiter, time.Now())
 	isAdmitted := result == Admitted
 	if result == Queued {
@@ -20,7 +20,7 @@ func (c *Controller) WaitUnlessCanceled(work *Work, canceled <-chan struct{}) bo
 			return false // The queue will still resume waiter, so it cannot be reused.
 		}
 	}
-	waiterPool.Put(waiter)
+	c.waiterPool.Put(waiter)
 	return isAdmitted
 }
 

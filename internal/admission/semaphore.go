@@ -10,9 +10,6 @@ type channelWaiter chan bool
 
 func (c channelWaiter) Resume(admitted bool) { c <- admitted }
 
-// waiterPool saves an allocation for each wait at the Controller.
-var waiterPool = sync.Pool{New: func() any { return make(channelWaiter, 1) }}
-
 // Semaphore bounds concurrent operations that end soon, such as disk reads, and gives the waiting clients
 // turns of equal cost. It is safe for concurrent use.
 type Semaphore struct {
