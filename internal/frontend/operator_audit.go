@@ -36,6 +36,12 @@ type AuditRequest struct {
 func (o *operator) registerAuditOperations(server *admin.Server) {
 	GetAuditScope.HandleQuery(server, func(context.Context, *admin.Empty) (*AuditScope, error) {
 		settings := o.view.Load()
+		if err := o.view.ConfirmShardCount(len(settings.Shards)); err != nil {
+			return nil, err
+		}
+		if err := o.view.ConfirmIssuers(settings); err != nil {
+			return nil, err
+		}
 		scope := &AuditScope{ShardCount: uint16(len(settings.Shards)), HasSeveralIssuers: settings.HasSeveralIssuers()}
 		for _, ca := range settings.CAs {
 			scope.CAIDs = append(scope.CAIDs, ca.ID)

@@ -46,6 +46,11 @@ func (o *operator) fetchEvidence(request *EvidenceRequest) (*EvidenceReport, err
 	} else if ca == nil || !ca.IsActive() && !ca.IsRetired {
 		return nil, fmt.Errorf("CA %v is neither active nor retired in this frontend's cluster file", request.CAID)
 	}
+	if request.CAID == "" {
+		if err := o.view.ConfirmIssuers(settings); err != nil {
+			return nil, err
+		}
+	}
 	record, err := o.records.FetchIssuance(ca, serial, call.ResponseTimeout)
 	if err != nil {
 		return nil, err

@@ -141,6 +141,9 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.loop.Post(n.reportToken)
 	stopRPC := n.serveInternal()
 	go n.network.CloseExpiredConnections(ctx)
+	if n.config.Role == config.RoleFrontend || started.Replica != nil {
+		go n.followTopology(ctx, started.Replica)
+	}
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -59,6 +59,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 			n.applyMembers(cluster)
 		}
 	})
+	n.network.Topology.ReportReload()
 	n.logger.Info("configuration reloaded", "restart_keys", reload.RestartKeys)
 	return &nodeapi.ReloadReply{RestartKeys: reload.RestartKeys}, nil
 }

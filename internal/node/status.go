@@ -23,6 +23,7 @@ func (n *node) getStatus() nodeapi.Status {
 		n.applyTokenStatus(&status.RoleStatus)
 		n.applyClockStatus(&status.RoleStatus)
 		n.applyExpiryStatus(&status.RoleStatus)
+		n.applyTopologyStatus(&status.RoleStatus)
 		if list := n.live.Current().CosignerList; list != nil {
 			status.Warnings = slices.Concat(status.Warnings, list.Warnings)
 		}

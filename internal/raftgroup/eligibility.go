@@ -9,6 +9,7 @@ import (
 // The causes that a caller of SetIneligible may declare.
 const (
 	CauseStall      = leadership.CauseStall
+	CauseOutdated   = leadership.CauseOutdated
 	CauseDependency = leadership.CauseDependency
 	CauseKey        = leadership.CauseKey
 	CauseClock      = leadership.CauseClock

@@ -38,6 +38,8 @@ type Config struct {
 	ListReaders func() []rpc.Caller
 	// ListOtherSequencers, if not nil, returns the sequencers of the cluster's other active CAs by CA index, and nil for every other CA.
 	ListOtherSequencers func() []rpc.Caller
+	// ConfirmCAs, if not nil, calls done on any goroutine: with nil if ListOtherSequencers omits no CA that was activated before the call.
+	ConfirmCAs func(done func(error))
 	// Observer is for the audit trail.
 	Observer revocation.Observer
 	// LogNumber is the latest log that the operator knows to have been opened. It survives a rollback.

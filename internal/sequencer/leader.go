@@ -78,7 +78,7 @@ func newLeader(s *Sequencer) *leader {
 	l.crls = revocation.NewCRLPublisher(revocationConfig)
 	l.lists = revocation.NewListPublisher(revocationConfig)
 	l.keyScanner = revocation.NewKeyScanner(revocationConfig)
-	l.keyCopier = revocation.NewKeyCopier(revocationConfig, s.config.listOtherSequencers, s.longPolls.Notify)
+	l.keyCopier = revocation.NewKeyCopier(revocationConfig, s.config.listOtherSequencers, s.config.ConfirmCAs, s.longPolls.Notify)
 	if l.halted {
 		s.logger.Error("the sequencer has halted; see docs/operation/recovery.md", "reason", s.state.GetHaltReason())
 	} else {

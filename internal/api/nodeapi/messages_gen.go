@@ -49,3 +49,104 @@ func (z *EncodedStatus) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.JSON)
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.OrderShardCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ActivatedCAIDs)))
+	for za0001 := range z.ActivatedCAIDs {
+		o = msgp.AppendString(o, z.ActivatedCAIDs[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RetiredCAIDs)))
+	for za0002 := range z.RetiredCAIDs {
+		o = msgp.AppendString(o, z.RetiredCAIDs[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.OrderShardCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrderShardCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ActivatedCAIDs")
+			return
+		}
+		if cap(z.ActivatedCAIDs) >= int(zb0002) {
+			z.ActivatedCAIDs = (z.ActivatedCAIDs)[:zb0002]
+		} else {
+			z.ActivatedCAIDs = make([]string, zb0002)
+		}
+		for za0001 := range z.ActivatedCAIDs {
+			z.ActivatedCAIDs[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ActivatedCAIDs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetiredCAIDs")
+			return
+		}
+		if cap(z.RetiredCAIDs) >= int(zb0003) {
+			z.RetiredCAIDs = (z.RetiredCAIDs)[:zb0003]
+		} else {
+			z.RetiredCAIDs = make([]string, zb0003)
+		}
+		for za0002 := range z.RetiredCAIDs {
+			z.RetiredCAIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetiredCAIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Topology) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.ActivatedCAIDs {
+		s += msgp.StringPrefixSize + len(z.ActivatedCAIDs[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.RetiredCAIDs {
+		s += msgp.StringPrefixSize + len(z.RetiredCAIDs[za0002])
+	}
+	return
+}

@@ -50,6 +50,8 @@ type Configuration struct {
 	Digests map[string]string `json:"digests,omitempty"`
 	// ActiveCAs is set if the cluster has several CAs.
 	ActiveCAs []mtc.TrustAnchorID `json:"active_cas,omitempty"`
+	// Topology is that of the cluster file in effect.
+	Topology Topology `json:"-"`
 	// ReloadError is set if the last reload failed.
 	ReloadError string `json:"reload_error,omitempty"`
 	// RestartKeys lists the changed keys that the last successful reload could not apply.

@@ -186,9 +186,9 @@ func (r *Records) LoadIssuance(record *Record, timeout time.Duration) error {
 		return err
 	}
 	if location := record.Status.Location; location.Found {
-		shard := r.view.GetShard(location.Shard)
+		shard, err := r.view.FindShard(location.Shard)
 		if shard == nil {
-			return nil
+			return err
 		}
 		return acceptReply(shardapi.GetIssuance.Call(shard, &shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, timeout))
 	}
@@ -202,7 +202,10 @@ func (r *Records) LoadIssuance(record *Record, timeout time.Duration) error {
 			return nil
 		}
 	}
-	return failures
+	if failures != nil {
+		return failures
+	}
+	return r.view.ConfirmShardCount(len(shards))
 }
 
 // FetchIssuance is fetchLoggedRecord followed by LoadIssuance.

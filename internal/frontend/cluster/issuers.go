@@ -116,6 +116,13 @@ func (s *Settings) HasSeveralIssuers() bool {
 func (v *View) FindCertificateIssuer(id mtc.TrustAnchorID, certificateName string) (*Issuer, error) {
 	switch ca := v.Load().FindIssuer(id); {
 	case ca == nil:
+		topology, err := v.fetchTopology()
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(topology.ActivatedCAIDs, id.String()) {
+			return nil, call.NewUnavailable("this server does not know CA " + id.String() + " yet")
+		}
 		return nil, call.NewNotFound("certificate " + certificateName)
 	case !ca.IsActive() && !ca.IsRetired: // The frontend may not have reloaded since the CA's activation.
 		return nil, call.NewUnavailable("this server has CA " + id.String() + " in reserve")

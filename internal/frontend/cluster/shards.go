@@ -15,12 +15,20 @@ import (
 // OptionalShardTimeout bounds the wait for a shard without which a request can continue.
 const OptionalShardTimeout = time.Second
 
-// GetShard returns the caller for a shard number that came from a client, or nil.
+// GetShard returns the caller for a shard number, or nil if the settings lack it.
 func (v *View) GetShard(number uint16) rpc.Caller {
 	if shards := v.Load().Routes; int(number) < len(shards) {
 		return shards[number]
 	}
 	return nil
+}
+
+// FindShard returns the caller for a shard number from a client or a reader. The caller is nil, without an error, if no such shard has received orders.
+func (v *View) FindShard(number uint16) (rpc.Caller, error) {
+	if shard := v.GetShard(number); shard != nil {
+		return shard, nil
+	}
+	return nil, v.ConfirmShardCount(int(number))
 }
 
 // raiseCount sets count to minimum unless it is higher.
@@ -55,7 +63,11 @@ func (v *View) FetchControl(ctx *call.Context, owner shardapi.AccountID, identif
 	for shard := range uint16(len(v.Load().Shards)) {
 		timeouts[shard] = v.GetShardTimeout(ctx, shard)
 	}
-	return v.mergeControl(&shardapi.ControlRequest{Account: owner, Identifiers: identifiers}, timeouts, isSufficient)
+	merged, coveredCount, err := v.mergeControl(&shardapi.ControlRequest{Account: owner, Identifiers: identifiers}, timeouts, isSufficient)
+	if err == nil && !isSufficient(merged) {
+		err = v.ConfirmShardCount(coveredCount)
+	}
+	return merged, err
 }
 
 // FetchOptionalControl is FetchControl for the listed shards only, and waits at most OptionalShardTimeout for them.
@@ -66,29 +78,33 @@ func (v *View) FetchOptionalControl(
 	for _, shard := range shards {
 		timeouts[shard] = min(ctx.GetTimeout(), OptionalShardTimeout)
 	}
-	return v.mergeControl(request, timeouts, isSufficient)
+	merged, _, err := v.mergeControl(request, timeouts, isSufficient)
+	return merged, err
 }
 
 // mergeControl asks the shards in timeouts. The failure of one matters only if the others' replies are not sufficient.
+// coveredCount is the number of the first unresponsive standby, which counts as empty, or else len(timeouts).
 func (v *View) mergeControl(
 	request *shardapi.ControlRequest, timeouts map[uint16]time.Duration, isSufficient func(*shardapi.ControlReply) bool,
-) (merged *shardapi.ControlReply, err error) {
+) (merged *shardapi.ControlReply, coveredCount int, err error) {
 	type result struct {
+		shard uint16
 		reply *shardapi.ControlReply
 		err   error
 	}
 	results := make(chan result, len(timeouts))
 	for shard, timeout := range timeouts {
 		shardapi.GetControl.Go(v.GetShard(shard), request, timeout, func(reply *shardapi.ControlReply, err error) {
-			if errors.Is(err, rpc.ErrUnavailable) && v.IsUnusedStandby(shard) {
-				reply, err = new(shardapi.ControlReply), nil
-			}
-			results <- result{reply, err}
+			results <- result{shard, reply, err}
 		})
 	}
-	merged = &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
+	merged, coveredCount = &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}, len(timeouts)
 	for range timeouts {
 		next := <-results
+		if errors.Is(next.err, rpc.ErrUnavailable) && v.IsUnusedStandby(next.shard) {
+			coveredCount = min(coveredCount, int(next.shard))
+			continue
+		}
 		if next.err != nil {
 			err = cmp.Or(err, next.err)
 			continue
@@ -98,8 +114,8 @@ func (v *View) mergeControl(
 			merged.Times[i] = max(merged.Times[i], validatedAt)
 		}
 		if isSufficient(merged) {
-			return merged, nil
+			return merged, coveredCount, nil
 		}
 	}
-	return merged, err
+	return merged, coveredCount, err
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/frontend/call"
@@ -71,6 +72,8 @@ type Config struct {
 	Router           *routing.Router
 	Clock            eventloop.Clock
 	Logger           *slog.Logger
+	// FetchTopology, if not nil, asks other nodes for the shards and CAs that Settings may lack.
+	FetchTopology func() (*nodeapi.Topology, error)
 }
 
 // View is what one frontend knows about its cluster. It is safe for concurrent use after the first Reload.
@@ -84,6 +87,7 @@ type View struct {
 	router           *routing.Router
 	clock            eventloop.Clock
 	logger           *slog.Logger
+	topologySource   func() (*nodeapi.Topology, error)
 
 	snapshot atomic.Pointer[Snapshot]
 	rules    ruleSet
@@ -93,7 +97,10 @@ type View struct {
 
 // NewView returns a view whose background work ends with ctx. It needs calls of Reload and FollowRules.
 func NewView(ctx context.Context, config Config) *View {
-	return &View{ctx: ctx, number: int(config.Number), accountURLPrefix: config.AccountURLPrefix, router: config.Router, clock: config.Clock, logger: config.Logger}
+	return &View{
+		ctx: ctx, number: int(config.Number), accountURLPrefix: config.AccountURLPrefix, router: config.Router, clock: config.Clock, logger: config.Logger,
+		topologySource: config.FetchTopology,
+	}
 }
 
 // Load returns the current snapshot.

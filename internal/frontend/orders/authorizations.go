@@ -38,7 +38,9 @@ type Authorizations struct {
 
 // Fetch returns the authorization id, which the request's account must own.
 func (a *Authorizations) Fetch(ctx *call.Context, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	if a.view.GetShard(id.Order.Shard()) == nil {
+	if shard, err := a.view.FindShard(id.Order.Shard()); err != nil {
+		return nil, err
+	} else if shard == nil {
 		return nil, call.NewNotFound("authorization")
 	}
 	current, err := a.readAuthorization(id, ctx.GetTimeout())

@@ -158,8 +158,10 @@ func (s *Service) Create(ctx *call.Context, signer *accounts.Account, request *a
 
 // Fetch returns the order request.ID, which the request's account must own.
 func (s *Service) Fetch(ctx *call.Context, request shardapi.OrderRequest) (*shardapi.OrderReply, error) {
-	shard := s.view.GetShard(request.ID.Shard())
-	if shard == nil {
+	shard, err := s.view.FindShard(request.ID.Shard())
+	if err != nil {
+		return nil, err
+	} else if shard == nil {
 		return nil, call.NewNotFound("order")
 	}
 	reply, err := shardapi.GetOrder.Call(shard, &request, ctx.GetTimeout())
@@ -275,7 +277,8 @@ func (s *Service) TakeIssuance(id shardapi.OrderID, owner shardapi.AccountID) (*
 
 // List returns the page of the orders of owner that follows after, shard after shard. Its Last is nil in the last page.
 func (s *Service) List(ctx *call.Context, owner shardapi.AccountID, after shardapi.OrderID) (list shardapi.ListOrdersReply, _ error) {
-	for shard := after.Shard(); list.Last == nil && s.view.GetShard(shard) != nil; shard++ {
+	shard := after.Shard()
+	for ; list.Last == nil && s.view.GetShard(shard) != nil; shard++ {
 		page, err := shardapi.ListOrders.Call(s.view.GetShard(shard), &shardapi.ListOrdersRequest{Account: owner, After: after}, s.view.GetShardTimeout(ctx, shard))
 		if errors.Is(err, rpc.ErrUnavailable) && s.view.IsUnusedStandby(shard) {
 			break
@@ -290,6 +293,9 @@ func (s *Service) List(ctx *call.Context, owner shardapi.AccountID, after sharda
 		}
 		list.Last = page.Last
 		after = shardapi.OrderID{}
+	}
+	if list.Last == nil {
+		return list, s.view.ConfirmShardCount(int(shard))
 	}
 	return list, nil
 }

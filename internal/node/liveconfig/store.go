@@ -90,8 +90,19 @@ func (s *Store) ResolveClusterPath(path string) string {
 // describeConfiguration returns the status of a node that runs with cluster, which is nil on a mirror.
 func describeConfiguration(cluster *config.Cluster, digests map[string]string, restartKeys []string) *nodeapi.Configuration {
 	described := &nodeapi.Configuration{Digests: digests, RestartKeys: restartKeys}
-	if cluster != nil && len(cluster.FurtherCAs) > 0 {
-		for _, ca := range cluster.ListActiveCAs() {
+	if cluster == nil {
+		return described
+	}
+	topology := &described.Topology
+	topology.OrderShardCount = cluster.CountOrderShards()
+	for _, ca := range cluster.ListCAs() {
+		if ca.State != config.CAReserve {
+			topology.ActivatedCAIDs = append(topology.ActivatedCAIDs, ca.ID.String())
+		}
+		if ca.State == config.CARetired {
+			topology.RetiredCAIDs = append(topology.RetiredCAIDs, ca.ID.String())
+		}
+		if ca.State == config.CAActive && len(cluster.FurtherCAs) > 0 {
 			described.ActiveCAs = append(described.ActiveCAs, ca.ID.TrustAnchorID)
 		}
 	}

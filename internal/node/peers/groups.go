@@ -75,13 +75,27 @@ func (g *Groups) GetOwnSequencer() rpc.Caller {
 	return g.GetSequencers().All[g.network.live.Initial.Member.CAIndex]
 }
 
-// ListShards returns a new caller for each shard.
+// ListShards returns a new caller for each shard. Unless the cluster confirms that the list is complete, a further caller fails
+// every call with the cause. It blocks.
 func (g *Groups) ListShards() (callers []rpc.Caller) {
 	cluster := g.network.live.Current().Cluster
 	for index := range cluster.Shards {
 		callers = append(callers, g.NewCaller(cluster.ListShardReplicas(index)))
 	}
+	topology, err := g.network.Topology.Fetch()
+	if err == nil {
+		err = topology.CheckShardCount(len(callers))
+	}
+	if err != nil {
+		callers = append(callers, failingCaller{err})
+	}
 	return callers
+}
+
+type failingCaller struct{ err error }
+
+func (c failingCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, error)) {
+	done(nil, c.err)
 }
 
 // NewShardLister returns a function that lists the shards that accept new orders. Each connects at its first call.

@@ -30,6 +30,7 @@ type Network struct {
 	Server     *rpc.Server // of Mux
 	Dialer     *rpc.Dialer
 	Membership *membership.Authorizer // of Server and of all clients
+	Topology   *TopologyChecker
 
 	live    *liveconfig.Store
 	mutex   sync.Mutex
@@ -48,6 +49,7 @@ type clientKey struct {
 func NewNetwork(live *liveconfig.Store, logger *slog.Logger, onRejection func(cause error)) *Network {
 	n := &Network{Mux: rpc.NewMux(), live: live, clients: make(map[clientKey]*rpc.Client)}
 	n.Membership = membership.NewAuthorizer(live, logger, membership.Hooks{OnRejection: onRejection, OnChange: n.CloseUnauthorized})
+	n.Topology = newTopologyChecker(n)
 	n.Server = rpc.NewServer(n.Mux, n.Membership.NewServerTLSConfig())
 	n.Server.SetAuthorizer(n.Membership.AuthorizeClient)
 	n.Dialer = rpc.NewDialer(n.Membership.NewTLSConfig)

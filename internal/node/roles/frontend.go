@@ -44,6 +44,7 @@ func (e *Environment) startFrontend() (*Role, error) {
 		Number:               uint16(e.Config.Member.Number - 1),
 		BaseURL:              e.Config.Cluster.ACME.URL,
 		CheckCA:              e.checkCAIsPrepared,
+		FetchTopology:        e.Network.Topology.Fetch,
 		Validator:            validator,
 		Recorder:             e.Recorder,
 		Clock:                e.Loop,

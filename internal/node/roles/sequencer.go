@@ -97,6 +97,7 @@ func (e *Environment) buildSequencerConfig() (built sequencer.Config, err error)
 		InitialLog:          sequencer.InitialLog{Size: ca.InitialLog.Size, Root: ca.InitialLog.Root, Directory: ca.InitialLog.Directory},
 		ListReaders:         e.Network.ListOwnReaders,
 		ListOtherSequencers: func() []rpc.Caller { return e.Groups.GetSequencers().Others },
+		ConfirmCAs:          e.Network.Topology.ConfirmCAs,
 		Observer:            revocation.Observer{OnCRLsSigned: e.recordCRLs, OnKeyMatchesRevoked: e.recordKeyScan},
 		EvidenceRetention:   cluster.ACME.GetEvidenceRetention(),
 	}

@@ -27,6 +27,8 @@ type Cause uint32
 const (
 	// CauseStall means that the replica made no progress when it last led, although it reached its dependencies.
 	CauseStall Cause = 1 << 4
+	// CauseOutdated means that the replica's configuration lacks a change of the nodes that a leader calls.
+	CauseOutdated Cause = 1 << 6
 	// CauseDependency means that the replica cannot reach the nodes that a leader calls. All replicas
 	// may be about to observe the same outage, so the leader waits for their next probes.
 	CauseDependency Cause = 1 << 8

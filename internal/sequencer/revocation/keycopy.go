@@ -22,9 +22,14 @@ type KeyCopier struct {
 	*Config
 	// listPeers returns the sequencers of the other active CAs by CA index, and nil for every other CA.
 	listPeers func() []rpc.Caller
+	// confirmPeers, if not nil, calls done on any goroutine: with nil if listPeers omits no CA that was activated before the call.
+	confirmPeers func(done func(error))
 	// onProgress is called when HasCopied may have changed.
 	onProgress func()
 	copies     []*keyCopy // by CA index
+	// The first confirmedKeyCount keys were blocked before confirmPeers last succeeded. A CA that is activated later gets them with its first share.
+	confirmedKeyCount int
+	confirmation      leadertask.Task
 }
 
 type keyCopy struct {
@@ -35,8 +40,8 @@ type keyCopy struct {
 }
 
 // NewKeyCopier returns an idle copier.
-func NewKeyCopier(config *Config, listPeers func() []rpc.Caller, onProgress func()) *KeyCopier {
-	return &KeyCopier{Config: config, listPeers: listPeers, onProgress: onProgress}
+func NewKeyCopier(config *Config, listPeers func() []rpc.Caller, confirmPeers func(done func(error)), onProgress func()) *KeyCopier {
+	return &KeyCopier{Config: config, listPeers: listPeers, confirmPeers: confirmPeers, onProgress: onProgress}
 }
 
 // HasCopied reports whether every other active CA has the first keyCount keys.
@@ -46,7 +51,7 @@ func (k *KeyCopier) HasCopied(keyCount int) bool {
 			return false
 		}
 	}
-	return true
+	return k.confirmPeers == nil || k.confirmedKeyCount >= keyCount
 }
 
 func (k *KeyCopier) getCopy(caIndex int) *keyCopy {
@@ -59,6 +64,9 @@ func (k *KeyCopier) getCopy(caIndex int) *keyCopy {
 // CopyIfDue sends each peer the next keys that it may be missing.
 func (k *KeyCopier) CopyIfDue() {
 	blocked := k.State.GetEvents().BlockedKeys
+	if k.confirmPeers != nil && k.confirmedKeyCount < len(blocked) {
+		k.StartTask(&k.confirmation, "confirm the list of active CAs", func(finish func(error)) { k.confirmPeersFor(len(blocked), finish) })
+	}
 	for caIndex, peer := range k.listPeers() {
 		if peer == nil || len(blocked) == 0 {
 			continue
@@ -67,6 +75,19 @@ func (k *KeyCopier) CopyIfDue() {
 			k.StartTask(&progress.task, "copy blocked keys to another CA", func(finish func(error)) { k.sendKeys(peer, progress, blocked, finish) })
 		}
 	}
+}
+
+// confirmPeersFor asks the cluster, because the replica may have been down during an activation.
+func (k *KeyCopier) confirmPeersFor(keyCount int, finish func(error)) {
+	k.confirmPeers(func(err error) {
+		k.Post(func() {
+			if err == nil {
+				k.confirmedKeyCount = keyCount
+				k.onProgress()
+			}
+			finish(err)
+		})
+	})
 }
 
 func (k *KeyCopier) sendKeys(peer rpc.Caller, progress *keyCopy, blocked []sequencerapi.Event, finish func(error)) {
