@@ -51,6 +51,13 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if name == "" {
 		return nil, errors.New("mtctls: the address has no host to verify; set Dialer.ServerName")
 	}
+	serverName := name
+	if _, isAddress := parseServerAddress(name); !isAddress {
+		var err error
+		if serverName, err = verify.NormalizeName(name); err != nil { // A server selects its certificate by the ASCII form.
+			return nil, err
+		}
+	}
 	trustAnchors, err := MarshalTrustAnchors(d.Verifier.TrustAnchorIDs())
 	if err != nil {
 		return nil, err
@@ -61,7 +68,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		return nil, err
 	}
 	client, err := tlsclient.Connect(ctx, conn, dial, tlsclient.Options{
-		ServerName: name, NextProtos: d.NextProtos, Extensions: map[uint16][]byte{ExtensionTrustAnchors: trustAnchors},
+		ServerName: serverName, NextProtos: d.NextProtos, Extensions: map[uint16][]byte{ExtensionTrustAnchors: trustAnchors},
 		VerifyChain: func(chain []*x509.Certificate) error {
 			if address, isAddress := parseServerAddress(name); isAddress {
 				return verifyChain(d.Verifier, chain, address, d.Time)

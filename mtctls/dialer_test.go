@@ -84,3 +84,15 @@ func TestDialerCarriesHTTP2(t *testing.T) {
 		t.Errorf("protocol %s with the state %+v, expected HTTP/2 and one certificate", response.Proto, response.TLS)
 	}
 }
+
+func TestDialerSendsTheASCIIFormOfTheName(t *testing.T) {
+	s, names := newSite(t, 2*time.Hour), make(chan string, 2)
+	address := s.startServer(t, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		names <- hello.ServerName
+		return nil, nil
+	}})
+	_, err := (&Dialer{Verifier: s.verifiers[0], ServerName: "Bücher.example"}).DialContext(t.Context(), "tcp", address)
+	if name := <-names; name != "xn--bcher-kva.example" || !errors.Is(err, verify.ErrName) {
+		t.Errorf("the server got the name %q, and the error is %v; expected the ASCII form and a mismatch", name, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -134,7 +135,11 @@ func (c *snapshotCommand) replaceOutput(original fs.FileInfo, data []byte) error
 	if current.Size() > 0 && (!os.SameFile(original, current) || !original.ModTime().Equal(current.ModTime())) {
 		return fmt.Errorf("another process replaced %s during this run; not overwriting it", c.Out)
 	}
-	return durablefile.Write(c.Out, data, 0o644)
+	path, err := filepath.EvalSymlinks(c.Out) // Verifiers may read a link's target.
+	if err != nil {
+		return err
+	}
+	return durablefile.Write(path, data, 0o644)
 }
 
 // loadPrevious returns nil if the output file is absent or empty.

@@ -19,3 +19,12 @@ func TestSnapshotRunKeepsTheFileOfAnOverlappingRun(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotIsWrittenToTheTargetOfALink(t *testing.T) {
+	target, command := filepath.Join(t.TempDir(), "target.json"), snapshotCommand{Out: filepath.Join(t.TempDir(), "link.json")}
+	testutil.RequireNoError(t, os.Symlink(target, command.Out))
+	testutil.RequireNoError(t, command.replaceOutput(nil, []byte("new")))
+	if content, err := os.ReadFile(target); string(content) != "new" {
+		t.Errorf("the target contains %q, error %v", content, err)
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
+	"syscall"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -141,7 +143,9 @@ func isTransient(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isConnectionError := errors.AsType[*acmeclient.ConnectionError](err)
 	_, isInvalid := errors.AsType[*acmeclient.InvalidError](err)
+	_, hasHookFailed := errors.AsType[*exec.ExitError](err)
 	problem, isProblem := errors.AsType[*acme.Problem](err)
-	return isConnectionError && !isUntrusted || isInvalid || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, exclusive.ErrLocked) ||
+	return isConnectionError && !isUntrusted || isInvalid || errors.Is(err, context.DeadlineExceeded) ||
+		hasHookFailed || errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, exclusive.ErrLocked) ||
 		isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError)
 }

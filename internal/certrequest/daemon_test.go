@@ -264,7 +264,18 @@ func TestDaemonDoesNotOrderInALoopIfTheHookMovesTheKey(t *testing.T) {
 
 func TestCertificateThatWasNotSavedIsNotOrderedAgain(t *testing.T) {
 	var orderCount atomic.Int64
-	config, _ := startServer(t, countFinalizations(&orderCount))
+	counter := countFinalizations(&orderCount)
+	var revokedID atomic.Value
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if filepath.Base(request.URL.Path) == revokedID.Load() {
+			writeEndedWindow(writer)
+		} else {
+			counter(writer, request, next)
+		}
+	})
+	revoked := runAndLoad(t, config).Leaf
+	revokedID.Store(formatCertificateID(revoked))
+	config.CheckInterval = time.Hour
 	verifier := testutil.Must(testlog.NewCA(t, mtc.SchemeEd25519Padded).Policy.NewVerifier(nil))
 	config.LoadInputs = func(config *Config) error {
 		config.Verifier = verifier
@@ -281,13 +292,13 @@ func TestCertificateThatWasNotSavedIsNotOrderedAgain(t *testing.T) {
 	}
 	requireFailures("returned a bad certificate")
 	verifier = nil
-	testutil.RequireNoError(t, os.Mkdir(r.findPath(PlainFile), 0o755))
+	testutil.RequireNoError(t, os.Mkdir(r.findPath(LandmarkFile), 0o755))
 	requireFailures("is a directory")
-	testutil.RequireNoError(t, os.Remove(r.findPath(PlainFile)))
+	testutil.RequireNoError(t, os.Remove(r.findPath(LandmarkFile)))
 	_, _, err := r.updateCertificate(t.Context())
 	testutil.RequireNoError(t, err)
-	if runAndLoad(t, config); orderCount.Load() != 1 {
-		t.Errorf("%d certificates were ordered, expected 1", orderCount.Load())
+	if testutil.Must(r.loadLeaf(StandaloneFile)).Equal(revoked) || orderCount.Load() != 2 {
+		t.Errorf("%d certificates were ordered, expected the first and one saved renewal", orderCount.Load())
 	}
 }
 
@@ -356,14 +367,14 @@ func TestTaskIsDueOnceEitherClockReachesItsTime(t *testing.T) {
 	}
 }
 
-func TestFailedRenewalDoesNotKeepARevokedPredecessor(t *testing.T) {
+func TestUnavailableAccountDoesNotKeepARevokedPredecessor(t *testing.T) {
 	var isFailing atomic.Bool
 	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		switch {
 		case isFailing.Load() && isRenewalInfoRequest(request):
 			writeEndedWindow(writer)
-		case isFailing.Load() && strings.Contains(peekPayload(request), `"identifiers"`):
-			writeProblem(writer, http.StatusForbidden, acme.Unauthorized, "no new orders")
+		case isFailing.Load() && request.Method == http.MethodPost:
+			writeProblem(writer, http.StatusForbidden, acme.Unauthorized, "the account is blocked")
 		default:
 			next.ServeHTTP(writer, request)
 		}
@@ -375,8 +386,23 @@ func TestFailedRenewalDoesNotKeepARevokedPredecessor(t *testing.T) {
 	previousPath := filepath.Join(config.OutputDirectory, PreviousLandmarkFile)
 	testutil.Must(os.Stat(previousPath))
 	isFailing.Store(true)
-	expectFailure(t, config, "no new orders")
+	expectFailure(t, config, "the account is blocked")
 	if _, err := os.Stat(previousPath); err == nil {
 		t.Errorf("%s is kept", PreviousLandmarkFile)
 	}
+}
+
+func TestNewDaemonRetriesAfterAFailedDNSHook(t *testing.T) {
+	config, _ := startServer(t, nil)
+	config.Solver = acmeclient.NewHookSolver("false", io.Discard)
+	if message := runDaemonUntilRetry(t, config); !strings.Contains(message, "exit status 1") {
+		t.Errorf("the daemon reports %q, expected the hook's failure", message)
+	}
+}
+
+func TestChangeByARunWithoutAHookIsDeployed(t *testing.T) {
+	config, _ := startServer(t, nil)
+	runAndLoad(t, config)
+	config.DeployHook = "exit 3"
+	expectFailure(t, config, "exit status 3")
 }

@@ -30,7 +30,7 @@ func newPlainFile(leaf *x509.Certificate) *durablefile.File {
 }
 
 // repairDerivedFiles makes the other certificate files agree with StandaloneFile, whose order is state.
-func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) error {
+func (r *requester) repairDerivedFiles(state *orderState) error {
 	leaf, err := r.loadLeaf(StandaloneFile)
 	if err != nil {
 		return err
@@ -41,27 +41,24 @@ func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) e
 	}
 	hasSameSerial := func(other *x509.Certificate) bool { return other.SerialNumber.Cmp(leaf.SerialNumber) == 0 }
 	r.removeStaleFile(files, state, LandmarkFile, hasSameSerial)
-	r.removeStaleFile(files, state, PreviousLandmarkFile, func(previous *x509.Certificate) bool { return !r.hasMovedWindow(ctx, previous, state) })
+	r.removeStaleFile(files, state, PreviousLandmarkFile, func(*x509.Certificate) bool { return true })
 	if len(files) == 0 {
 		return nil
 	}
 	return r.saveFiles(files)
 }
 
-// hasMovedWindow reports whether the renewal window of the certificate in PreviousLandmarkFile differs from that in state.
-// A server moves the window of a certificate that it has revoked, or is about to revoke.
-func (r *requester) hasMovedWindow(ctx context.Context, previous *x509.Certificate, state *orderState) bool {
-	info, _, err := r.fetchRenewalInfo(ctx, formatCertificateID(previous))
-	return err == nil && info.SuggestedWindow.Start.Unix() != state.PreviousWindowStart
-}
-
-// removeRevokedPredecessor is the part of repairDerivedFiles that must not wait for a renewal that fails.
+// removeRevokedPredecessor removes PreviousLandmarkFile if its renewal window differs from that in state: a server moves the window
+// of a certificate that it has revoked, or is about to revoke. It needs no account, so it works while a renewal does not.
 func (r *requester) removeRevokedPredecessor(ctx context.Context, state *orderState) error {
 	previous, err := r.loadLeaf(PreviousLandmarkFile)
-	if err != nil || state.PreviousWindowStart == 0 || !r.hasMovedWindow(ctx, previous, state) {
-		return nil //nolint:nilerr // No server sends a file that it cannot load.
+	if err != nil {
+		return nil //nolint:nilerr // repairDerivedFiles removes a corrupt file.
 	}
-	fmt.Fprintf(r.Output, "Removing %s, which is revoked.\n", r.findPath(PreviousLandmarkFile))
+	if info, _, err := r.fetchRenewalInfo(ctx, formatCertificateID(previous)); err != nil || info.SuggestedWindow.Start.Unix() == state.PreviousWindowStart {
+		return nil //nolint:nilerr // The next check asks again.
+	}
+	fmt.Fprintf(r.Output, "Removing %s, which is revoked or about to be.\n", r.findPath(PreviousLandmarkFile))
 	return r.saveFiles(durablefile.Set{PreviousLandmarkFile: nil})
 }
 

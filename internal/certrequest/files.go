@@ -125,9 +125,7 @@ func newPublicFile(content []byte) *durablefile.File {
 
 // saveFiles changes all files at once. A crash leaves all of the old or all of the new ones.
 func (r *requester) saveFiles(files durablefile.Set) error {
-	if r.DeployHook != "" {
-		files[deployPendingFile] = newPublicFile(nil)
-	}
+	files[deployPendingFile] = newPublicFile(nil) // Another run, such as a daemon, may have a hook.
 	err := durablefile.WriteSet(r.OutputDirectory, files)
 	if r.OnChange != nil {
 		r.OnChange() // An error may have followed the change.

@@ -73,7 +73,7 @@ func (r *requester) assessCertificate(ctx context.Context, leaf *x509.Certificat
 			result.replaces, result.isChanged = id, !isUnchanged
 		}
 	}
-	if computeRemainingTime(r.earliestRenewal) > 0 && result.renewalTime.Before(r.earliestRenewal) {
+	if r.unsaved == nil && computeRemainingTime(r.earliestRenewal) > 0 && result.renewalTime.Before(r.earliestRenewal) {
 		result.renewalTime = r.earliestRenewal
 	}
 	if isUnchanged && !r.Force && now.Before(result.renewalTime) {

@@ -119,19 +119,27 @@ func (r *requester) updateCertificate(ctx context.Context) (saved assessment, st
 			return err
 		}
 		r.hasCertificate = r.hasCertificate || leaf != nil
-		if err := r.connect(ctx); err != nil {
+		// An unreachable directory is more often a wrong URL than an outage, so retries start after it.
+		r.client.Retry = false
+		if err := r.client.FetchDirectory(ctx, r.DirectoryURL); err != nil {
 			return err
+		}
+		var removalErr error
+		if leaf != nil {
+			removalErr = r.removeRevokedPredecessor(ctx, &savedState)
+		}
+		if err := r.connect(ctx); err != nil {
+			return errors.Join(err, removalErr)
 		}
 		saved = r.assessCertificate(ctx, leaf, savedState)
 		if state = saved.current; state == nil {
-			removalErr := r.removeRevokedPredecessor(ctx, &savedState)
 			if state, err = r.obtainCertificate(ctx, saved); err != nil {
 				return errors.Join(err, removalErr)
 			}
 			r.Force, r.hasCertificate = false, true
 		}
 		r.unsaved = nil
-		return errors.Join(r.repairDerivedFiles(ctx, state), r.recordWindow(ctx, state))
+		return errors.Join(removalErr, r.repairDerivedFiles(state), r.recordWindow(ctx, state))
 	})
 	return saved, state, err
 }
@@ -145,11 +153,6 @@ func HasCertificate(config Config) bool {
 
 // connect loads or creates the account key and registers the account.
 func (r *requester) connect(ctx context.Context) error {
-	// An unreachable directory is more often a wrong URL than an outage, so retries start after it.
-	r.client.Retry = false
-	if err := r.client.FetchDirectory(ctx, r.DirectoryURL); err != nil {
-		return err
-	}
 	r.client.Retry = !r.isDaemon
 	// Terms that the server adds later must not stop the renewals of an existing account.
 	terms := r.client.Directory.Meta.TermsOfService

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
@@ -72,7 +73,7 @@ func (a *statementAuditor) fetchCRLs(ctx context.Context) (*crlSet, error) {
 		if err != nil {
 			return nil, &problem{kind: KindUnavailable, err: err}
 		}
-		nextUpdate, err := crls.addCRL(a.monitor.config.Policy, der)
+		nextUpdate, err := crls.addCRL(a.monitor.config.Policy, der, partition)
 		if err != nil {
 			return nil, &problem{kind: KindInvalidRevocations, err: fmt.Errorf("CRL %d: %w", partition, err)}
 		}
@@ -83,15 +84,19 @@ func (a *statementAuditor) fetchCRLs(ctx context.Context) (*crlSet, error) {
 	return crls, nil
 }
 
-func (s *crlSet) addCRL(policy *verify.Policy, der []byte) (nextUpdate time.Time, _ error) {
+func (s *crlSet) addCRL(policy *verify.Policy, der []byte, partition int) (nextUpdate time.Time, _ error) {
 	crl, err := x509.ParseRevocationList(der)
 	if err != nil {
 		return time.Time{}, err
 	}
-	_, scopeErr := verify.FindCRLScope(crl.Extensions)
+	urls, scopeErr := verify.FindCRLScope(crl.Extensions)
 	ranges, rangesErr := verify.FindRevokedRanges(crl)
 	if err := errors.Join(verify.CheckCRLSignature(policy.CAVerifier(), crl), scopeErr, rangesErr); err != nil {
 		return time.Time{}, err
+	}
+	suffix := fmt.Sprintf("/crl/%d.crl", partition)
+	if len(urls) > 0 && !slices.ContainsFunc(urls, func(url string) bool { return strings.HasSuffix(url, suffix) }) {
+		return time.Time{}, fmt.Errorf("it covers the certificates that name %q, expected a URL that ends in %s", urls, suffix)
 	}
 	if crl.Number == nil || !crl.Number.IsUint64() {
 		return time.Time{}, fmt.Errorf("its number is %v, expected one of 64 bits", crl.Number)

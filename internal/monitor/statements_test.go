@@ -2,6 +2,11 @@ package monitor
 
 import (
 	"bytes"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"math/big"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -256,4 +261,18 @@ func TestLandmarkThatNoRefreshObtainsIsAProblem(t *testing.T) {
 		return body
 	})
 	f.checkStatementProblem(KindUnavailable, "a relying party cannot obtain landmark 1")
+}
+
+func TestCRLOfAnotherPartitionIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	scope := []byte("http://ca.example/crl/0.crl")
+	for _, tag := range []byte{0x86, 0xa0, 0xa0, 0x30} { // RFC 5280, Section 5.2.5
+		scope = append([]byte{tag, byte(len(scope))}, scope...)
+	}
+	crl := testutil.Must(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		Number: big.NewInt(1), ThisUpdate: time.Now(), NextUpdate: time.Now().AddDate(0, 0, 1),
+		ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 28}, Critical: true, Value: scope}},
+	}, &x509.Certificate{RawSubject: mtc.MarshalIssuerName(testlog.ID), SubjectKeyId: []byte(testlog.ID), KeyUsage: x509.KeyUsageCRLSign}, f.ca.Key))
+	f.replaceResponses("/1.crl", func([]byte) []byte { return crl })
+	f.checkStatementProblem(KindInvalidRevocations, "ends in /crl/1.crl")
 }

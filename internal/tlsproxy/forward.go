@@ -1,6 +1,7 @@
 package tlsproxy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log"
@@ -11,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 const (
@@ -42,10 +45,21 @@ func newForwarder(upstream *url.URL, timeout time.Duration, logger *log.Logger) 
 					delete(request.Out.Header, name)
 				}
 			}
+			if carriesRequests(request.Out.Header.Get("Upgrade")) {
+				request.Out.Header.Del("Upgrade")
+				request.Out.Header.Del("Connection")
+			}
 			request.SetXForwarded()
 		},
 		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout, ResponseHeaderTimeout: timeout,
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+				if err != nil {
+					return nil, err
+				}
+				return stallConn{conn.(*net.TCPConn), timeout}, nil // ResponseHeaderTimeout starts only after the request body.
+			},
+			TLSHandshakeTimeout: dialTimeout, ResponseHeaderTimeout: timeout,
 			MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: idleTimeout, DisableCompression: true,
 		},
 		ErrorLog: logger,
@@ -69,7 +83,14 @@ func newForwarder(upstream *url.URL, timeout time.Duration, logger *log.Logger) 
 			http.Error(writer, "this is no forward proxy", http.StatusMethodNotAllowed)
 			return
 		}
+		isComplete := false
+		defer func() { // After a panic, net/http closes the connection in the way that ends an HTTP/1.0 body (RFC 9112, Section 9.8).
+			if !isComplete && !request.ProtoAtLeast(1, 1) {
+				connectionlimit.FindConnection(request).Reset()
+			}
+		}()
 		proxy.ServeHTTP(forwardingWriter{writer, request}, request)
+		isComplete = true
 	})
 }
 
@@ -112,6 +133,12 @@ func escapeRawPath(rawPath string) string {
 		}
 	}
 	return escaped.String()
+}
+
+// carriesRequests reports an Upgrade field, such as h2c, after which the client could send requests that the proxy does not check.
+func carriesRequests(upgrade string) bool {
+	upgrade = strings.ToLower(upgrade)
+	return strings.Contains(upgrade, "h2") || strings.Contains(upgrade, "http") || strings.Contains(upgrade, "tls")
 }
 
 // isForwardingHeader reports a field that an upstream may trust as its proxy's. CGI and WSGI read _ as -.

@@ -2,12 +2,15 @@ package tlsproxy
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"heliotrope.example/mtca/internal/testutil"
@@ -60,4 +63,69 @@ func TestInterimResponseReachesOnlyHTTP11Clients(t *testing.T) {
 			t.Errorf("the response is %q, expected the prefix %q and no type", response, expected)
 		}
 	}
+}
+
+func TestClientCannotBypassTheCheckOfTheHost(t *testing.T) {
+	p := startProxy(t, testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprintf(writer, "upgrade=%q", request.Header.Get("Upgrade"))
+	}))
+	for request, expected := range map[string]string{
+		"GET x:http://internal.example/ HTTP/1.1\r\n":               "HTTP/1.1 400",
+		"GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n": `upgrade=""`,
+	} {
+		if response := readUntilClosed(t, p.dialTLS(t), request+hostField+"Connection: close\r\n\r\n"); !strings.Contains(response, expected) {
+			t.Errorf("the response to %q is %q, expected %s", request, response, expected)
+		}
+	}
+}
+
+func TestTruncatedResponseIsAnErrorForAnHTTP10Client(t *testing.T) {
+	p := startProxy(t, testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "first half")
+		_ = http.NewResponseController(writer).Flush()
+		panic(http.ErrAbortHandler)
+	}))
+	conn := p.dialTLS(t)
+	testutil.Must(io.WriteString(conn, "GET / HTTP/1.0\r\n"+hostField+"\r\n"))
+	if response, err := io.ReadAll(conn); err == nil {
+		t.Errorf("the response %q has ended like a complete one", response)
+	}
+}
+
+// uploadSize exceeds the buffers of both connections.
+const uploadSize = 32 << 20
+
+func TestUploadToAnUpstreamThatDoesNotReadTimesOut(t *testing.T) {
+	hasEnded := make(chan struct{})
+	defer close(hasEnded)
+	p := startProxy(t, 5*shortTimeout, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-hasEnded }))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	request := p.newRequest(http.MethodPut, "/", bytes.NewReader(make([]byte, uploadSize))).WithContext(ctx)
+	if response, _ := p.sendRequest(t, request, true); response.StatusCode != http.StatusGatewayTimeout {
+		t.Errorf("the status is %d, expected 504", response.StatusCode)
+	}
+}
+
+func TestParallelUploadsToASerialUpstreamFinish(t *testing.T) {
+	const uploadCount = 4
+	var mutex sync.Mutex
+	p := startProxy(t, 2*testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		discardBody(writer, request)
+	}))
+	transport := &http.Transport{TLSClientConfig: p.tlsConfig.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	var uploads sync.WaitGroup
+	body := make([]byte, uploadSize)
+	for range uploadCount {
+		uploads.Go(func() {
+			response, err := transport.RoundTrip(p.newRequest(http.MethodPut, "/", bytes.NewReader(body)))
+			if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+				t.Errorf("the response is %v, error %v; expected status 200", response, err)
+			}
+		})
+	}
+	uploads.Wait()
 }

@@ -37,6 +37,10 @@ func getHostname(request *http.Request) string { return (&url.URL{Host: request.
 // because upstreams build links from Host.
 func (h *hostSet) restrictHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Opaque != "" { // It would become the whole target, which may name any host.
+			http.Error(writer, "the request target is neither a path nor a URL with a host", http.StatusBadRequest)
+			return
+		}
 		host, local := getHostname(request), request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 		if h.names.VerifyHostname(host) != nil && !local.IP.Equal(net.ParseIP(host)) {
 			http.Error(writer, fmt.Sprintf("this server has no site %.300q", host), http.StatusMisdirectedRequest)

@@ -27,6 +27,7 @@ import (
 // docs/use/tls-servers.md lists these limits.
 const (
 	maxHeaderSize   = 64 << 10
+	maxStreamCount  = 250 // of one HTTP/2 connection
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 10 * time.Second
 )
@@ -80,7 +81,7 @@ func runWithLimits(ctx context.Context, config Config, limits clientLimits) erro
 	secure := limits.newServer(hosts.restrictHandler(newForwarder(config.Upstream, config.UpstreamTimeout, logger)), logger)
 	secure.TLSConfig = newTLSConfig(selector)
 	runServer(ctx, group, secure, func() error {
-		return secure.Serve(tls.NewListener(mtctls.NewListener(limits.limitListener(config.HTTPSListener)), secure.TLSConfig))
+		return secure.Serve(connectionlimit.TLSListener{Listener: mtctls.NewListener(limits.limitListener(config.HTTPSListener)), Config: secure.TLSConfig})
 	})
 	if config.HTTPListener != nil {
 		challenges := &challengeServer{next: hosts.restrictHandler(newRedirector(config.HTTPSListener.Addr().(*net.TCPAddr).Port))}
@@ -104,6 +105,9 @@ func (l clientLimits) newServer(handler http.Handler, logger *log.Logger) *http.
 		ReadHeaderTimeout: l.headerTimeout, IdleTimeout: l.idleTimeout, MaxHeaderBytes: maxHeaderSize,
 	}
 	connectionlimit.TrackRequests(server)
+	// With a smaller window, the uploads that wait for the upstream would block the one that it reads. Each stream is charged for its own.
+	server.HTTP2.MaxConcurrentStreams = maxStreamCount
+	server.HTTP2.MaxReceiveBufferPerConnection = maxStreamCount * server.HTTP2.MaxReceiveBufferPerStream
 	return server
 }
 

@@ -50,6 +50,11 @@ func (c stallConn) Write(data []byte) (totalCount int, _ error) {
 	}
 }
 
+// ReadFrom hides that of net.TCPConn, which does not call Write.
+func (c stallConn) ReadFrom(reader io.Reader) (int64, error) {
+	return io.Copy(struct{ io.Writer }{c}, reader)
+}
+
 type stallBodyKey struct{}
 
 // limitStalls returns a handler that bounds each read of the request body and each write to an HTTP/2 stream by timeout.

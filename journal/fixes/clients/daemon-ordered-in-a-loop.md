@@ -11,3 +11,6 @@
 The hourly limit alone would have delayed a renewal by up to an hour after the disk was freed, and still used 24 certificates a day. An order whose certificate
 the verifier rejects is dropped after `--check-interval`, and at least an hour, because the CA's shares may have changed back.
 The cost: a certificate that is damaged within an hour of its order is replaced only after that hour.
+
+The first fix also postponed the kept order by the hourly limit, so the daemon called a revoked certificate current. Its test had no earlier certificate and missed
+that; the original reproduction found it, and the test now renews a revoked certificate.

@@ -6,6 +6,6 @@
 |---|---|---|---|
 | After a suspension or a clock step, it served an expired certificate for hours. | One sleep on the monotonic clock | It wakes every 10 s, and a task is due by either clock. | `TestTaskIsDueOnceEitherClockReachesItsTime` |
 | It resumed a session of a removed `previous-landmark.pem`. | A ticket was bound to the newest serial number, which can also repeat among CAs. | It is bound to the hashes of all loaded certificates. | `TestProxyDoesNotResumeTheSessionOfARemovedCertificate` |
-| A revoked `previous-landmark.pem` stayed while a renewal failed. | The check followed the order. | It also precedes it. | `TestFailedRenewalDoesNotKeepARevokedPredecessor` |
+| A revoked `previous-landmark.pem` stayed while the account or a renewal failed. | The check followed both. | It precedes them. | `TestUnavailableAccountDoesNotKeepARevokedPredecessor` |
 
 The wall clock alone would have stopped the daemon after a backward step.
