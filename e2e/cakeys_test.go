@@ -336,3 +336,16 @@ func TestReserveTakesOverFromALostCA(t *testing.T) {
 		t.Errorf("with the new %s, the lost CA's certificate gives the error %v", provision.TrustFile, err)
 	}
 }
+
+func TestOperatorRevokesEveryCompromisedCertificateWhileAnotherCAIsDown(t *testing.T) {
+	t.Parallel()
+	k := startKeyChange(t)
+	subscriber := k.NewSubscriber(t)
+	first, second := obtainCertificate(t, subscriber, "first.test"), obtainCertificate(t, subscriber, "second.test")
+	k.addReserves("")
+	reloadNodes(t, k.Cluster, k.activateSecondCA()...)
+	k.KillNodes(k.listNodesOfSecondCA()...)
+	runRoutineChange(t, k.Cluster, "sequencer-1", 1, "--serial "+formatSerial(second)+": the certificate is revoked, but another active CA",
+		"revoke", "--ca", oldCAID, "--reason", "keyCompromise", "--serial", formatSerial(first), "--serial", formatSerial(second))
+	waitForCondition(t, "both certificates are revoked", func() bool { return k.isRenewalDue(first) && k.isRenewalDue(second) })
+}

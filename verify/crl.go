@@ -107,11 +107,12 @@ func CheckCRLSignature(ca *mtc.Verifier, list *x509.RevocationList) error {
 }
 
 // FindCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It rejects every
-// other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate.
+// other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate. The caller must
+// also apply FindRevokedRanges, whose extension may be critical.
 func FindCRLScope(extensions []pkix.Extension) (urls []string, _ error) {
 	for _, extension := range extensions {
 		if !extension.Id.Equal(oidIssuingDistributionPoint) {
-			if extension.Critical {
+			if extension.Critical && !extension.Id.Equal(OIDRevokedRanges) {
 				return nil, fmt.Errorf("the critical extension %v is not supported", extension.Id)
 			}
 			continue
@@ -153,11 +154,11 @@ func checkCRLs(crls []*CRL, result *Result, now time.Time) error {
 		if !bytes.Equal(crl.issuerName, certificate.RawIssuer) {
 			continue
 		}
-		if revocationTime, found := crl.revocationTimes[result.Serial]; found {
-			return fmt.Errorf("%w: a CRL lists %s since %s", ErrRevoked, result.Serial.Describe(), revocationTime.UTC().Format(time.RFC3339))
-		}
 		if slices.ContainsFunc(crl.revokedRanges, func(revoked mtc.SerialRange) bool { return revoked.Contains(result.Serial) }) {
 			return fmt.Errorf("%w: %s is in a revoked range of a CRL", ErrRevoked, result.Serial.Describe())
+		}
+		if revocationTime, found := crl.revocationTimes[result.Serial]; found {
+			return fmt.Errorf("%w: a CRL lists %s since %s", ErrRevoked, result.Serial.Describe(), revocationTime.UTC().Format(time.RFC3339))
 		}
 		// A CRL from after the certificate's expiry may have dropped its entry.
 		isCurrent := !now.After(crl.nextUpdate) && !crl.thisUpdate.After(certificate.NotAfter)

@@ -47,6 +47,8 @@ Example:
   mtca admin revoke --config /etc/mtca/sequencer-1/node.toml --serial 1/42 --reason keyCompromise`
 }
 
+var errKeyCopyPending = errors.New("the certificate is revoked, but another active CA has not blocked its key yet; that CA gets the key when it returns")
+
 // Run continues after a rejection, so that one mistyped serial number delays no other revocation. It stops after a signal
 // and when the sequencer is unavailable, which would fail every remaining one.
 func (c *revokeCommand) Run(ctx context.Context) error {
@@ -54,6 +56,9 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	var revokedCount int
 	for index, serial := range c.Serial {
 		err := c.revokeCertificate(ctx, serial.Serial)
+		if errors.Is(err, errKeyCopyPending) {
+			failures, err = append(failures, fmt.Errorf("--serial %s: %w", serial.Format(), err)), nil
+		}
 		if err == nil {
 			revokedCount++
 			continue
@@ -92,6 +97,9 @@ func (c *revokeCommand) revokeCertificate(ctx context.Context, serial mtc.Serial
 		fmt.Printf("The certificate at %s was already revoked.\n", serial.Describe())
 	} else {
 		fmt.Printf("Revoked the certificate at %s.\n", serial.Describe())
+	}
+	if reply.IsKeyCopyPending {
+		return errKeyCopyPending
 	}
 	return nil
 }

@@ -110,6 +110,28 @@ func (x *EventIndex) FindRevokedRange(serial mtc.Serial) *sequencerapi.RevokedRa
 	return nil
 }
 
+// AppendRevoked appends those of serials that a range or a set revokes, in any order and possibly repeatedly.
+func (x *EventIndex) AppendRevoked(revoked []mtc.Serial, serials mtc.SerialRange) []mtc.Serial {
+	for _, other := range x.RevokedRanges {
+		for serial := max(other.Start, serials.Start); serial < min(other.End, serials.End); serial++ {
+			revoked = append(revoked, serial)
+		}
+	}
+	for start := sequencerapi.GetBlockStart(serials.Start); start < serials.End; start += sequencerapi.BlockLength {
+		for _, event := range x.Sets.eventsByStart[start] {
+			if event.RevokedSet == nil {
+				continue
+			}
+			for serial := serials.Start; serial < serials.End; serial++ {
+				if event.RevokedSet.Serials.Contains(serial) {
+					revoked = append(revoked, serial)
+				}
+			}
+		}
+	}
+	return revoked
+}
+
 // GetRevocationTime returns when a certificate was first revoked, given the Unix time of its revocation, singly or by a set.
 func (x *EventIndex) GetRevocationTime(serial mtc.Serial, revokedAt int64) int64 {
 	if revoked := x.FindRevokedRange(serial); revoked != nil {

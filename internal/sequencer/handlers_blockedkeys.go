@@ -31,7 +31,7 @@ func (l *leader) handleBlockKeys(request *sequencerapi.BlockKeysRequest, reply f
 
 // continueWhenKeysAreCopied returns a callback for a command that blocks a key. It calls next once every other active CA has
 // that key, so that none of them certifies it after the reply, and any one CA's list has all confirmed keys.
-func (l *leader) continueWhenKeysAreCopied(next func(any, error)) func(any, error) {
+func (l *leader) continueWhenKeysAreCopied(isByOperator bool, next func(any, error)) func(any, error) {
 	return func(result any, err error) {
 		if err != nil {
 			next(result, err)
@@ -40,7 +40,9 @@ func (l *leader) continueWhenKeysAreCopied(next func(any, error)) func(any, erro
 		l.updateStatus() // After the reply, UnscannedKeyCount must include the key.
 		keyCount := len(l.state.GetEvents().BlockedKeys)
 		l.longPolls.Wait(func() bool { return l.keyCopier.HasCopied(keyCount) }, func(isCopied bool) {
-			if !isCopied {
+			if !isCopied && isByOperator { // The command continues with its other certificates.
+				result.(*sequencerapi.RevokeReply).IsKeyCopyPending = true
+			} else if !isCopied {
 				err = fmt.Errorf("%w: the certificate is revoked, but another active CA has not blocked its key yet", rpc.ErrUnavailable)
 			}
 			next(result, err)

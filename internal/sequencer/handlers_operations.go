@@ -56,7 +56,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 	finish := replyWhenListed(l, reply)
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash, IsByOperator: request.IsByOperator}
-		finish = l.continueWhenKeysAreCopied(finish)
+		finish = l.continueWhenKeysAreCopied(request.IsByOperator, finish)
 	}
 	l.detector.proposeChecked(&state.Command{Revocation: revocation}, finish)
 }

@@ -97,3 +97,15 @@ func TestRangeNeedsAReplacementForEachEarlierCertificateOfAName(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowOfAnEarlierReleaseHasNoReplacements(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	serials := mtc.SerialRange{Start: issueForName(shard, "shared.test").Serial}
+	serials.End = issueForName(shard, "shared.test").Serial
+	schedule := new(sequencerapi.RenewalSchedule)
+	schedule.CountFrom(&sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End, WindowEnd: 100})
+	counts, err := newCounter(t, cluster.NewAdmin(), schedule).CountReplacements(t.Context(), serials)
+	if expected := (sequenceradmin.ReplacementCounts{Total: 1, Unreplaced: 1}); err != nil || counts != expected {
+		t.Errorf("counts %+v with error %v, expected %+v", counts, err, expected)
+	}
+}

@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"crypto/sha256"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"net/http"
 	"slices"
@@ -281,5 +282,42 @@ func TestEntryOfAnAccountWithABlockedKeyBecomesANullEntry(t *testing.T) {
 	shard.AwaitCertified(orders)
 	if orders[0].LoggedHash != mtc.HashLeaf(mtc.NullEntry()) || !orders[1].IsValid() {
 		t.Errorf("the orders of the blocked and the other account are valid: %t and %t, expected false and true", orders[0].IsValid(), orders[1].IsValid())
+	}
+}
+
+func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(2)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	cluster.StepClock(time.Hour) // The later certificates belong to another partition.
+	shard.Issue(2)
+	orders := shard.Orders
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: orders[3].Serial}))
+	revokedAt := waitForStatus(cluster, orders[1].Serial, fetchNextEvent(cluster)).RevokedAt
+	for _, order := range orders[1:3] {
+		crl, entry := waitForCRLEntry(t, cluster, order)
+		isCritical := slices.ContainsFunc(crl.Extensions, func(extension pkix.Extension) bool {
+			return extension.Id.Equal(verify.OIDRevokedRanges) && extension.Critical
+		})
+		if len(crl.RevokedCertificateEntries) != 1 || entry.RevocationTime.Unix() != revokedAt || isCritical {
+			t.Errorf("the CRL has %d entries, the date %v and critical ranges: %t", len(crl.RevokedCertificateEntries), entry.RevocationTime, isCritical)
+		}
+	}
+}
+
+func TestOrderFailsIfARangeOrSetRevokesItsUncertifiedEntry(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	first := shard.Issue(1)[0]
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	orders := shard.Finalize(3)
+	shard.Submit(orders)
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: first.Serial + 1, End: first.Serial + 2}))
+	revokeAsSet(cluster, &sequencertest.Order{Serial: first.Serial + 2, NotAfter: orders[1].NotAfter})
+	sequencertest.StartNodes(cluster.Mirrors[:3]...)
+	shard.AwaitCertified(orders)
+	for index, order := range orders {
+		if isValid := order.LoggedHash == order.LeafHash; isValid != (index == 2) {
+			t.Errorf("order %d: valid is %t", index, isValid)
+		}
 	}
 }

@@ -5925,10 +5925,11 @@ func (z RevocationListRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z RevokeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.AlreadyRevoked)
 	o = msgp.AppendUint64(o, uint64(z.NextEvent))
+	o = msgp.AppendBool(o, z.IsKeyCopyPending)
 	return
 }
 
@@ -5961,6 +5962,14 @@ func (z *RevokeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsKeyCopyPending, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsKeyCopyPending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5975,7 +5984,7 @@ func (z *RevokeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RevokeReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

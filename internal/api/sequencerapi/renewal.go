@@ -140,6 +140,9 @@ type RenewalSchedule struct {
 // CountFrom selects the window from which the replacements are counted.
 func (s *RenewalSchedule) CountFrom(window *RenewalWindow) {
 	s.ReplacementStart, s.SetAt, s.FirstUnexpired = max(window.End, window.NextSerial), window.SetAt, window.FirstUnexpired
+	if window.NextSerial == 0 { // Any certificate may precede such a window.
+		s.ReplacementStart = ^mtc.Serial(0)
+	}
 }
 
 // ComputeRenewalLimit returns the Unix time at which a RenewalWindow is cut for a certificate, because the last sixth

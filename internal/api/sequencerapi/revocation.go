@@ -56,6 +56,8 @@ type RevokeReply struct {
 	// NextEvent is a position after the revocation and the blocked key. A reader that has reached
 	// it reports both.
 	NextEvent EventPosition
+	// IsKeyCopyPending means that another active CA has not blocked the key yet. Unless RevokeRequest.IsByOperator, that is an error instead.
+	IsKeyCopyPending bool
 }
 
 // Revocation is the record of one revoked certificate.

@@ -31,6 +31,8 @@ const (
 	crlPausePerByte = 200 * time.Nanosecond
 	// crlIdleTimeout is how long a superseded set is kept after its replacement or its last fetch.
 	crlIdleTimeout = 5 * time.Second
+	// rangeRetrySeconds replaces crlRefreshSeconds after the entries of a revoked range could not be read.
+	rangeRetrySeconds = 10
 )
 
 // CRLPublisher issues the CRLs of all partitions together.
@@ -42,6 +44,9 @@ type CRLPublisher struct {
 	// entries contains the single revocations below nextEvent, by partition. It belongs to the running task.
 	entries   [sequencerapi.CRLPartitionCount][]crlEntry
 	nextEvent sequencerapi.EventPosition
+	ranges    rangeReader
+	// hasUnreadRanges describes the current CRLs.
+	hasUnreadRanges bool
 }
 
 // NewCRLPublisher returns a publisher without CRLs.
@@ -65,7 +70,8 @@ func (p *CRLPublisher) ReadPart(request *sequencerapi.CRLRequest) (*sequencerapi
 func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 	current := &p.transfers.current
 	age := p.Loop.Now().Unix() - current.ThisUpdate
-	if current.Number >= minNumber && current.scope.Includes(p.State) && -state.MaxClockSkewSeconds < age && age < crlRefreshSeconds {
+	if current.Number >= minNumber && current.scope.Includes(p.State) && -state.MaxClockSkewSeconds < age && age < crlRefreshSeconds &&
+		(!p.hasUnreadRanges || age < rangeRetrySeconds) {
 		return
 	}
 	p.StartTask(&p.task, "issue CRLs", func(finish func(error)) {
@@ -76,10 +82,17 @@ func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 			p.visitRevocations(p.nextEvent, scope.NextEvent, add, finish, func() {
 				p.nextEvent = scope.NextEvent
 				expired, unknown, events := p.State.ListExpiredSizes(), p.State.ListUnknownRanges(record.ThisUpdate), p.State.GetEvents()
+				members := listRangeMembers(p.State, scope.RevokedRanges, record.ThisUpdate)
+				members.hasDeletedRevocations = len(unknown) > 0
+				var readError error
 				leadertask.RunOffLoop(p.Runner, func() ([][]byte, error) {
-					sets := assignSets(scope.SetEvents, record.ThisUpdate, maxSetCRLEntries)
+					sets, entryCount := assignSets(scope.SetEvents, record.ThisUpdate, maxSetCRLEntries)
+					readError = p.ranges.addEntries(&sets, &members, maxSetCRLEntries-entryCount)
 					return p.signCRLs(record, append(unknown, scope.ListRanges(expired)...), &sets, expired, events)
 				}, finish, func(crls [][]byte) {
+					if p.hasUnreadRanges = readError != nil; p.hasUnreadRanges {
+						p.Logger.Warn("reading the entries of a revoked range failed, so the CRLs list it in a critical extension", "error", readError)
+					}
 					now, pause := p.Loop.Monotonic(), minCRLPause
 					for _, crl := range crls {
 						pause += time.Duration(len(crl)) * crlPausePerByte
@@ -113,7 +126,7 @@ func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange
 		}
 		extensions := []pkix.Extension{distributionPoint}
 		if merged := sets[partition].mergeRanges(ranges); len(merged) > 0 {
-			extensions = append(extensions, marshalRevokedRanges(merged))
+			extensions = append(extensions, marshalRevokedRanges(merged, sets[partition].omitsRanges || len(sets[partition].rangeSets) > 0))
 		}
 		entries[partition] = compactCRLEntries(entries[partition], expired)
 		crls[partition], err = createCRL(p.Certificate, p.Key, record, sets[partition].mergeEntries(entries[partition], events.GetRevocationTime), extensions)
@@ -124,11 +137,12 @@ func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange
 	return crls, nil
 }
 
-// marshalRevokedRanges returns an extension that is not critical, because other verifiers would then reject the CRL for all certificates.
-func marshalRevokedRanges(ranges []mtc.SerialRange) pkix.Extension {
+// marshalRevokedRanges returns an extension that is critical if the entries omit one of its certificates. A verifier that does
+// not know it must then reject the CRL (RFC 5280, Section 5.2), instead of accepting that certificate.
+func marshalRevokedRanges(ranges []mtc.SerialRange, isCritical bool) pkix.Extension {
 	const maxHeaderSize, rangeSize = 6, 16
 	value := der.AppendHeader(make([]byte, 0, maxHeaderSize+len(ranges)*rangeSize), cryptobyteasn1.OCTET_STRING, len(ranges)*rangeSize)
-	return pkix.Extension{Id: verify.OIDRevokedRanges, Value: mtc.AppendSerialRanges(value, ranges)}
+	return pkix.Extension{Id: verify.OIDRevokedRanges, Critical: isCritical, Value: mtc.AppendSerialRanges(value, ranges)}
 }
 
 // marshalDistributionPoint returns an issuingDistributionPoint extension with the URL of

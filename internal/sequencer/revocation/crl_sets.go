@@ -3,6 +3,7 @@ package revocation
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,38 +12,42 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxSetCRLEntries bounds the members of revoked sets that have CRL entries, of about 40 bytes each. The later sets
+// maxSetCRLEntries bounds the members of revoked sets and ranges that have CRL entries, of about 40 bytes each. The later sets
 // are listed as revoked ranges, in at most 16 bytes for each member (journal/incidents.md).
 const maxSetCRLEntries = 1 << 20
 
-// partitionSets contains the revoked sets of one CRL partition, oldest first.
+// partitionSets contains the revoked sets of one CRL partition, oldest first, and its members of revoked ranges.
 type partitionSets struct {
 	entrySets, rangeSets []*sequencerapi.RevokedSet
+	rangeEntries         []crlEntry
+	// omitsRanges means that rangeEntries may be missing a certificate.
+	omitsRanges bool
 }
 
-// assignSets returns the sets among events that CRLs list at the Unix time thisUpdate, by partition.
-func assignSets(events []sequencerapi.Event, thisUpdate int64, maxEntryCount int) (partitions [sequencerapi.CRLPartitionCount]partitionSets) {
-	entryCount := 0
+// assignSets returns the sets among events that CRLs list at the Unix time thisUpdate, by partition, and how many entries they take.
+func assignSets(events []sequencerapi.Event, thisUpdate int64, maxEntryCount int) (partitions [sequencerapi.CRLPartitionCount]partitionSets, entryCount int) {
+	isFull := false
 	for _, event := range events {
 		revoked := event.RevokedSet
 		if revoked == nil || revoked.NotAfter+crlRetentionSeconds < thisUpdate {
 			continue
 		}
 		partition := &partitions[sequencerapi.SelectCRLPartition(time.Unix(revoked.NotAfter, 0))]
-		entryCount += revoked.Serials.Count()
-		if entryCount <= maxEntryCount {
+		count := revoked.Serials.Count()
+		if isFull = isFull || entryCount+count > maxEntryCount; !isFull {
+			entryCount += count
 			partition.entrySets = append(partition.entrySets, revoked)
 		} else {
 			partition.rangeSets = append(partition.rangeSets, revoked)
 		}
 	}
-	return partitions
+	return partitions, entryCount
 }
 
-// mergeEntries returns the sorted singles with an entry for each other member of entrySets. getTime is
+// mergeEntries returns the sorted singles with an entry for each other member of entrySets and rangeEntries. getTime is
 // logstore.EventIndex.GetRevocationTime.
 func (p *partitionSets) mergeEntries(singles []crlEntry, getTime func(mtc.Serial, int64) int64) []crlEntry {
-	if len(p.entrySets) == 0 {
+	if len(p.entrySets)+len(p.rangeEntries) == 0 {
 		return singles
 	}
 	entries := slices.Clone(singles)
@@ -50,6 +55,10 @@ func (p *partitionSets) mergeEntries(singles []crlEntry, getTime func(mtc.Serial
 		for serial := range revoked.Serials.All() {
 			entries = append(entries, crlEntry{serial, getTime(serial, revoked.RevokedAt), revoked.NotAfter, revoked.Reason})
 		}
+	}
+	for _, entry := range p.rangeEntries {
+		entry.revokedAt = getTime(entry.serial, math.MaxInt64)
+		entries = append(entries, entry)
 	}
 	slices.SortStableFunc(entries, func(a, b crlEntry) int { return cmp.Compare(a.serial, b.serial) })
 	return slices.CompactFunc(entries, func(a, b crlEntry) bool { return a.serial == b.serial })

@@ -44,7 +44,8 @@ func (r *RevokeRequest) AddSubjects(subjects *admin.Subjects) {
 
 // RevokeReply is described by sequencerapi.RevokeReply.
 type RevokeReply struct {
-	AlreadyRevoked bool `json:"already_revoked"`
+	AlreadyRevoked   bool `json:"already_revoked"`
+	IsKeyCopyPending bool `json:"key_copy_pending,omitzero"`
 }
 
 // RenewalWindow is described by sequencerapi.RenewalWindow.
@@ -120,7 +121,7 @@ func (s *Service) Register(server *admin.Server) {
 		if err != nil {
 			return nil, err
 		}
-		return &RevokeReply{AlreadyRevoked: reply.AlreadyRevoked}, nil
+		return &RevokeReply{AlreadyRevoked: reply.AlreadyRevoked, IsKeyCopyPending: reply.IsKeyCopyPending}, nil
 	})
 	RevokeRange.Handle(server, func(_ context.Context, serials *mtc.SerialRange) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serials.Start, End: serials.End})

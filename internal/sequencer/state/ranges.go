@@ -178,7 +178,9 @@ func (v *View) ListOutcomes(database pebble.Reader, id StreamID, sequence uint64
 		return v.listDeletedOutcomes(database, id, sequence, following, unmappedRun)
 	}
 	for i := 0; err == nil && i < len(outcomes); i++ {
-		outcomes[i].Revoked, err = ListRevokedSerials(database, outcomes[i].FirstSerial, outcomes[i].FirstSerial+mtc.Serial(outcomes[i].Count))
+		serials := mtc.SerialRange{Start: outcomes[i].FirstSerial, End: outcomes[i].FirstSerial + mtc.Serial(outcomes[i].Count)}
+		outcomes[i].Revoked, err = ListRevokedSerials(database, serials.Start, serials.End)
+		outcomes[i].Revoked = v.machine.events.AppendRevoked(outcomes[i].Revoked, serials)
 	}
 	return outcomes, err
 }

@@ -76,7 +76,7 @@ func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Rev
 		return nil, nil
 	}
 	if len(m.events.RevokedRanges) >= maxRevokedRanges {
-		extended := RevocationScope{revokedRanges: append(slices.Clip(m.events.RevokedRanges), revoked)}
+		extended := RevocationScope{RevokedRanges: append(slices.Clip(m.events.RevokedRanges), revoked)}
 		if !isMerged || len(extended.ListRanges(m.listExpiredSizes())) > maxRevokedRanges {
 			return Rejection{ErrRangeLimit}, nil
 		}

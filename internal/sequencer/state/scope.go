@@ -12,7 +12,7 @@ import (
 // RevocationScope names the revocations of a committed CRLRecord: those below NextEvent.
 type RevocationScope struct {
 	NextEvent     sequencerapi.EventPosition
-	revokedRanges []sequencerapi.RevokedRange
+	RevokedRanges []sequencerapi.RevokedRange
 	// SetEvents is logstore.SetIndex.Events.
 	SetEvents []sequencerapi.Event
 }
@@ -24,12 +24,12 @@ func (v *View) GetRevocationScope() RevocationScope {
 
 // Includes reports whether s has every revocation that is applied in v.
 func (s RevocationScope) Includes(v *View) bool {
-	return v.machine.LastRevocation < s.NextEvent && len(s.revokedRanges) == len(v.machine.events.RevokedRanges)
+	return v.machine.LastRevocation < s.NextEvent && len(s.RevokedRanges) == len(v.machine.events.RevokedRanges)
 }
 
 // ListRanges returns the union of the ranges that have an unexpired entry.
 func (s RevocationScope) ListRanges(expired verify.ExpiredSizes) (ranges []mtc.SerialRange) {
-	for _, revoked := range s.revokedRanges {
+	for _, revoked := range s.RevokedRanges {
 		if serials := (mtc.SerialRange{Start: revoked.Start, End: revoked.End}); !expired.ContainsRange(serials) {
 			ranges = append(ranges, serials)
 		}
