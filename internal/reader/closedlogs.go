@@ -76,14 +76,17 @@ func (f *follower) repeatRevocations(lost []sequencerapi.Event, logs []sequencer
 		if logNumber := (event.GetRevokedEnd() - 1).LogNumber(); logNumber > 0 && int(logNumber) <= len(logs) {
 			certifiedEnd = mtc.NewSerial(logNumber, logs[logNumber-1].Size)
 		}
-		if revoked := event.RevokedRange; revoked != nil && revoked.Start < certifiedEnd && certifiedEnd < revoked.End {
-			event.RevokedRange = &sequencerapi.RevokedRange{Start: revoked.Start, End: certifiedEnd}
-		}
-		if event.IsDeferrable(certifiedEnd) {
+		if event = event.OmitUncertified(certifiedEnd); event.IsDeferrable(certifiedEnd) {
 			repeated = append(repeated, event)
 		}
 	}
-	for chunk := range slices.Chunk(repeated, sequencerapi.MaxRunEntries) {
+	for len(repeated) > 0 {
+		count := 0
+		for byteCount := 0; count < min(len(repeated), sequencerapi.MaxRunEntries) && byteCount < sequencerapi.MaxListedBlockBytes; count++ {
+			byteCount += repeated[count].CountBlockBytes()
+		}
+		chunk := repeated[:count]
+		repeated = repeated[count:]
 		f.config.Logger.Warn("repeating revocations of a closed log that the sequencer has lost", "count", len(chunk))
 		if _, err := callSequencer(f.client, sequencerapi.RepeatRevocations, &sequencerapi.EventList{Events: chunk}); err != nil {
 			return fmt.Errorf("repeating %d lost revocations; keep this reader's data directory, which may be their only copy: %w", len(chunk), err)

@@ -211,18 +211,22 @@ func (l *leader) handleGetRenewalSchedule(request *sequencerapi.RangeRequest, re
 	})
 }
 
-// summarizeRenewalWindows skips a window whose part of serials has only later windows. If such a later window starts too late
+// summarizeRenewalWindows skips a window whose part of serials has only later windows, or whose incident has one. If such a later window starts too late
 // for a certificate, the earlier one applies, but is cut before that start. So no window in effect ends after LastWindowEnd.
 // It counts from the latest window that contains serials, or else from the latest that applies.
 func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, sets *logstore.SetIndex, serials mtc.SerialRange) *sequencerapi.RenewalSchedule {
 	var schedule sequencerapi.RenewalSchedule
 	var covered []mtc.SerialRange
+	isMoved := make(map[string]bool) // by incident
 	isCovered := func(part mtc.SerialRange) bool {
 		return slices.ContainsFunc(covered, func(outer mtc.SerialRange) bool { return outer.Start <= part.Start && part.End <= outer.End })
 	}
 	for _, window := range slices.Backward(windows) {
 		part := mtc.SerialRange{Start: max(window.Start, serials.Start), End: min(window.End, serials.End)}
-		if isCovered(part) || !sets.Overlaps(&window, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End}) {
+		if window.SetID != 0 && isMoved[window.IncidentName] {
+			continue
+		}
+		if isMoved[window.IncidentName] = true; isCovered(part) || !sets.Overlaps(&window, &sequencerapi.RenewalWindow{Start: serials.Start, End: serials.End}) {
 			continue
 		}
 		schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)

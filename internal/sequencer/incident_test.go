@@ -94,6 +94,12 @@ func TestIncidentStartsOnlyWithItsWholeSet(t *testing.T) {
 			t.Errorf("certificate %d has the schedule %+v, expected the end %d", index, schedule, expectedEnd)
 		}
 	}
+	for _, window.WindowEnd = range []int64{250, 200} { // It waits only for the incident's last window.
+		testutil.Must(callLeader(cluster, sequencerapi.SetRenewalWindow, window))
+	}
+	if schedule := testutil.Must(callLeader(cluster, sequencerapi.GetRenewalSchedule, &sequencerapi.RangeRequest{Start: window.Start, End: window.End})); schedule.LastWindowEnd != 200 {
+		t.Errorf("the shortened window has the schedule %+v, expected the end 200", schedule)
+	}
 	// The incident waits for a later window only if that has one of its members.
 	for index, expectedEnd := range []int64{200, 300} {
 		serial := orders[index+1].Serial

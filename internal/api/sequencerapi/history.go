@@ -50,6 +50,25 @@ func (e *Event) GetRevokedEnd() mtc.Serial {
 	return 0
 }
 
+// OmitUncertified returns e without the members of its range or set from certifiedEnd on, unless those are all of them.
+func (e Event) OmitUncertified(certifiedEnd mtc.Serial) Event {
+	if revoked := e.RevokedRange; revoked != nil && revoked.Start < certifiedEnd && certifiedEnd < revoked.End {
+		e.RevokedRange = &RevokedRange{Start: revoked.Start, End: certifiedEnd, RevokedAt: revoked.RevokedAt}
+	} else if e.RevokedSet != nil && certifiedEnd < e.RevokedSet.Serials.GetEnd() {
+		certified := *e.RevokedSet
+		certified.Serials = SerialBlock{Start: certified.Serials.Start}
+		for serial := range e.RevokedSet.Serials.All() {
+			if serial < certifiedEnd {
+				certified.Serials.Append(serial)
+			}
+		}
+		if certified.Serials.Count() > 0 {
+			e.RevokedSet = &certified
+		}
+	}
+	return e
+}
+
 // IsDeferrable reports whether e blocks a key, or revokes only entries below certifiedEnd, which every history shares.
 func (e *Event) IsDeferrable(certifiedEnd mtc.Serial) bool {
 	end := e.GetRevokedEnd()

@@ -50,3 +50,16 @@ func FuzzSerialBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestCertifiedMembersOfASetOrRangeStayDeferrable(t *testing.T) {
+	const first = mtc.Serial(1 << 48)
+	set := &RevokedSet{Serials: SplitIntoBlocks(slices.Values([]mtc.Serial{first + 1, first + 3, first + 5}))[0]}
+	for _, event := range []Event{{RevokedSet: set}, {RevokedRange: &RevokedRange{Start: first + 1, End: first + 6}}} {
+		for certifiedEnd, expectedEnd := range map[mtc.Serial]mtc.Serial{first + 1: 0, first + 4: first + 4, first + 9: first + 6} {
+			certified := event.OmitUncertified(certifiedEnd)
+			if certified.IsDeferrable(certifiedEnd) != (expectedEnd != 0) || expectedEnd != 0 && certified.GetRevokedEnd() != expectedEnd || event.GetRevokedEnd() != first+6 {
+				t.Errorf("below %v, %+v ends at %v, expected %v", certifiedEnd, event, certified.GetRevokedEnd(), expectedEnd)
+			}
+		}
+	}
+}

@@ -166,8 +166,12 @@ func (r *restore) deferRevocations(state, selected readerState) error {
 		restored, _ := fetchEvents(selected, start, min(list.Next, selected.nextEvent))
 		missing := slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool {
 			_, equalCount := sequencerapi.FindDifference([]sequencerapi.Event{event}, restored)
-			return equalCount > 0 || !event.IsDeferrable(certifiedEnd)
+			return equalCount > 0
 		})
+		for index := range missing {
+			missing[index] = missing[index].OmitUncertified(certifiedEnd)
+		}
+		missing = slices.DeleteFunc(missing, func(event sequencerapi.Event) bool { return !event.IsDeferrable(certifiedEnd) })
 		for chunk := range slices.Chunk(missing, sequencerapi.MaxRunEntries) {
 			if err := r.commit(&sequencerapi.RestoreStep{DeferredEvents: chunk}); err != nil {
 				return err

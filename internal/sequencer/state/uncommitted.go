@@ -109,6 +109,9 @@ func deleteUnclaimedFrom(batch *pebble.Batch, first mtc.Serial) error {
 func (m *Machine) discardEvents(batch *pebble.Batch, start sequencerapi.EventPosition) error {
 	certifiedEnd := mtc.NewSerial(m.getLogNumber(), m.getCurrentLog().CertifiedSize)
 	err := m.visitEvents(batch, start, func(event *sequencerapi.Event) (err error) {
+		if event.RevokedSet != nil { // The stored commands of earlier releases defer no part of a range.
+			*event = event.OmitUncertified(certifiedEnd)
+		}
 		if event.IsDeferrable(certifiedEnd) {
 			err = m.deferEvent(batch, *event)
 		}
