@@ -220,7 +220,7 @@ func parseCosignerEntry(encoded jsontext.Value, keys map[string]PublicKey, realm
 		problems.requireURL("submission_prefix", cosigner.SubmissionURL, "http", "https")
 	}
 	problems.require(key != "", "key_sha256", entry.KeyHash, "the hash of a key in cosigners.keys_file")
-	if entry.SafeToPruneBefore != nil {
+	if entry.SafeToPruneBefore != nil && entry.SafeToPruneBefore.Kind() != 'n' {
 		serial, err := mtc.ParseDecimal(strings.Trim(string(entry.SafeToPruneBefore), `"`))
 		problems.require(err == nil, "safe_to_prune_before", string(entry.SafeToPruneBefore), "a serial number in decimal")
 		cosigner.SafeToPruneBefore = mtc.Serial(serial)

@@ -45,7 +45,7 @@ func TestPruningLimitFollowsTheCosignerList(t *testing.T) {
 	limit := mtc.NewSerial(2, 500)
 	node := &Node{CosignerList: testutil.Must(parseCosignerList(formatList(
 		formatIssuer(1, fmt.Sprintf(`, "safe_to_prune_before": "%d"`, limit)), formatIssuer(2, fmt.Sprintf(`, "safe_to_prune_before": %d`, limit)),
-		formatIssuer(3, fmt.Sprintf(`, "safe_to_prune_before": %d`, limit)), formatIssuer(4, ""), formatIssuer(5, ""),
+		formatIssuer(3, fmt.Sprintf(`, "safe_to_prune_before": %d`, limit)), formatIssuer(4, ""), formatIssuer(5, `, "safe_to_prune_before": null`),
 	), newListKeys(), realmPublic))}
 	checkLimits := func(expected ...uint64) {
 		t.Helper()
@@ -56,6 +56,9 @@ func TestPruningLimitFollowsTheCosignerList(t *testing.T) {
 		}
 	}
 	checkLimits(500, 500, 500, 0, 0, 0)
+	if warnings := node.CosignerList.Warnings; len(warnings) > 0 {
+		t.Errorf("the list has the warnings %q", warnings)
+	}
 	node.Storage.SafeToPruneBefore = map[string]uint64{"32473.2": uint64(limit - 1), "32473.3": uint64(limit + 1), "32473.5": uint64(mtc.NewSerial(3, 0))}
 	checkLimits(500, 499, 500, 0, math.MaxUint64, 0)
 }
@@ -74,6 +77,17 @@ func TestFrozenOrRemovedMirrorStaysFrozen(t *testing.T) {
 		if isFrozen := testutil.Must(node.LoadAcceptedCAs())[0].Frozen; isFrozen != expected {
 			t.Errorf("with the members %s, frozen is %v", members, isFrozen)
 		}
+	}
+}
+
+func TestChangedKeyOfAListedCAAffectsNoOther(t *testing.T) {
+	loadCAs := func(issuers ...string) []AcceptedCA {
+		node := &Node{Mirror: new(MirrorSettings), CosignerList: testutil.Must(parseCosignerList(formatList(issuers...), newListKeys(), realmPublic))}
+		return testutil.Must(node.LoadAcceptedCAs())
+	}
+	previous, cas := loadCAs(formatIssuer(1, "")), loadCAs(formatIssuer(1, ""), formatIssuer(2, ""))
+	if warnings := KeepListedKeys(cas, previous); len(warnings) != 1 || cas[0].Verifier != previous[0].Verifier || cas[1].Verifier.ID().String() != "32473.2" {
+		t.Errorf("the CAs are %+v with the warnings %q, expected the earlier key for the first", cas, warnings)
 	}
 }
 

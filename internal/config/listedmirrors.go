@@ -22,6 +22,9 @@ func (n *Node) ClassifyListedMirrors(trust *verify.Trust, now time.Time) (listed
 	affiliated := n.Cosigners.AffiliatedOperators
 	if issuer := n.CosignerList.FindIssuer(n.GetCA().ID.TrustAnchorID); issuer != nil {
 		affiliated = append(slices.Clip(affiliated), issuer.Operator)
+	} else if len(affiliated) == 0 {
+		listed.Warnings = append(listed.Warnings, fmt.Sprintf(
+			"cosigners.file: CA %v is not listed, so the mirrors of its own operator count as independent; set cosigners.affiliated_operators", n.GetCA().ID))
 	}
 	for _, mirror := range n.CosignerList.Mirrors {
 		index := slices.IndexFunc(n.Cluster.Mirrors, func(member Mirror) bool {

@@ -90,6 +90,20 @@ func (n *Node) LoadAcceptedCAs() (cas []AcceptedCA, _ error) {
 	return cas, nil
 }
 
+// KeepListedKeys gives each listed CA of cas the key that it has in previous, so that one changed key blocks no other change
+// of the list. It returns a warning for each key that differed.
+func KeepListedKeys(cas, previous []AcceptedCA) (warnings []string) {
+	for index, ca := range cas {
+		for _, earlier := range previous {
+			if ca.CertificateFile == "" && earlier.Verifier.ID() == ca.Verifier.ID() && earlier.Verifier.FormatVerifierKey() != ca.Verifier.FormatVerifierKey() {
+				cas[index].Verifier = earlier.Verifier
+				warnings = append(warnings, fmt.Sprintf("cosigners.file: CA %v has another key than before; the earlier one applies until a restart", ca.Verifier.ID()))
+			}
+		}
+	}
+	return warnings
+}
+
 func (m *MirrorSettings) check(problems *checker, hasCosignerList bool) {
 	checkCosigner(problems, "mirror", m.ID, m.PublicKey)
 	problems.require(m.PublicKey != "", "mirror.public_key", "", "a base64 SubjectPublicKeyInfo")

@@ -161,6 +161,14 @@ func (s *Store) Sync() error {
 	return nil
 }
 
+// Err returns the error that stops a tile store from accepting writes, or nil.
+func (s *Store) Err() (err error) {
+	for _, log := range s.listLogs() {
+		err = errors.Join(err, log.Tiles.Err())
+	}
+	return err
+}
+
 // Recover makes the store writable again after a failed write. Batch records that the disk has lost
 // are dropped, so the owner copies or appends them again.
 func (s *Store) Recover() error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/mtc"
@@ -38,6 +39,13 @@ func TestLargestCADoesNotFillTheDiskForOthers(t *testing.T) {
 	cluster.Run(5 * time.Second)
 	if logs := m.Server.Status().Logs; m.GetResultSize() != 300 || !strings.Contains(logs[0].Reason, "equal share") || logs[1].Reason != "" {
 		t.Fatalf("size %d is cosigned, and the logs are %+v; expected that only the first has stopped", m.GetResultSize(), logs)
+	}
+	if m.Get(mirrorapi.PathCheckpoint).Header().Get(mirrorapi.HeaderCosigning) != mirrorapi.CosigningStopped {
+		t.Error("the mirror does not report that it has stopped cosigning")
+	}
+	store := m.Server.GetMaintainedStore(cluster.Log.Origin)
+	if err := store.AppendEntries(300, cluster.Log.Entries[300:512]); err == nil || store.GetCopyLimit() != 0 {
+		t.Errorf("the copy limit is %d, and a copy has the error %v; expected 0 and a rejection", store.GetCopyLimit(), err)
 	}
 	availableBytes = 10
 	m.WaitForResult(600)

@@ -151,7 +151,7 @@ func parseTextBody[T any](writer http.ResponseWriter, request *http.Request, par
 func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Request) (response, error) {
 	writer.Header().Set("Access-Control-Allow-Origin", "*")
 	view := l.view.Load()
-	if view.checkCosigning() != nil {
+	if view.checkCosigning() != nil || l.isOverDiskShare.Load() {
 		writer.Header().Set(mirrorapi.HeaderCosigning, mirrorapi.CosigningStopped)
 	}
 	if err := view.checkServing(); err != nil {

@@ -26,6 +26,7 @@ const (
 
 var (
 	errMinimumSizeUnknown = errors.New("waiting for the log's operator to report its size, or for a peer")
+	errUnpublished        = errors.New("the log's operator serves no checkpoint, although a mirror has one")
 	// errConfirmedByPeers replaces errMinimumSizeUnknown once the mirror may serve reads (confirmCheckpoint).
 	errConfirmedByPeers = fmt.Errorf("%w; serving the checkpoint that the peers have confirmed", errMinimumSizeUnknown)
 )
@@ -98,9 +99,11 @@ func (r *minimumSizeResolver) query(attempt int) {
 				retry(err)
 				return
 			}
-			r.queryPendingCheckpoints(make(peerResponses), func(result *minimumSize) {
-				if err != nil && result.size > 0 { // A bucket's 403 for a missing key is credible only for a log that no mirror stores.
-					retry(err)
+			responses := make(peerResponses)
+			r.queryPendingCheckpoints(responses, func(result *minimumSize) {
+				// A gateway's 404, or a bucket's 403, is credible for a log that no mirror stores.
+				if published == nil && result.size > 0 && (err != nil || !r.canReplacePublished(responses)) {
+					retry(cmp.Or(err, errUnpublished))
 					return
 				}
 				result.addCheckpoint(published)
@@ -118,6 +121,15 @@ func (r *minimumSizeResolver) query(attempt int) {
 		responses := make(peerResponses)
 		r.peers.query(responses, r.peers.fetchCosignedCheckpoint, func() { r.refresh(r.peers.mergeResponses(responses, size), 0) })
 	})
+}
+
+// canReplacePublished reports whether responses bound the minimum size of a log that the CA reports as empty. It may need this
+// mirror for its first checkpoint.
+func (r *minimumSizeResolver) canReplacePublished(responses peerResponses) bool {
+	if len(r.peers.transports) < minConfirmingPeerCount {
+		return r.log.view.Load().getCosignedSize() == 0
+	}
+	return r.peers.checkQuorum(responses, true) == nil || r.peers.haveAllResponded(responses)
 }
 
 func (r *minimumSizeResolver) fetchSealedSize(source mirrorclient.Transport, done func(uint64, error)) {
@@ -195,7 +207,7 @@ func (r *minimumSizeResolver) queryPendingCheckpoints(responses peerResponses, d
 		}
 		r.log.rejectionLogLimiter.Do(func() { r.log.logger.Warn("cannot determine the minimum size; retrying", "error", err) })
 		for index := range r.peers.transports {
-			if responses[index] == nil {
+			if responses.isEmpty(index) {
 				delete(responses, index) // The log may upload to that peer meanwhile.
 			}
 		}

@@ -267,3 +267,37 @@ func TestMinimumSizeFollowsALowerSealedSizeButNotAHigherOne(t *testing.T) {
 	c.mirror.WaitUntilReady()
 	c.mirror.Audit(100)
 }
+
+func TestStatus404OfAGatewayIsNoMinimumSize(t *testing.T) {
+	for _, mirrorCount := range []int{1, 3} {
+		cluster := startCluster(t, 300, mirrorCount)
+		restarted := cluster.Mirrors[0]
+		restarted.Configure = func(config *mirror.Config) { config.Logs[0].FloorFromCheckpoint = true }
+		cluster.Certify(100)
+		oldDisk := restarted.Disk.Clone()
+		cluster.Certify(300)
+		cluster.RestartCA(cluster.Log)
+		cluster.Log.SealedSize.Store(0) // The reader responds with 404.
+		for _, peer := range cluster.Mirrors[1:] {
+			peer.Intercept = http.NotFound
+		}
+		restarted.Restart(oldDisk)
+		cluster.Run(time.Minute)
+		requireStatus(t, restarted.Get("/checkpoint"), http.StatusServiceUnavailable, "waiting")
+		cluster.Log.SealedSize.Store(300)
+		cluster.Run(time.Minute)
+		requireStatus(t, restarted.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 300")
+	}
+}
+
+func TestRestartBeforeTheFirstPublishedCheckpointNeedsNoOperator(t *testing.T) {
+	for _, mirrorCount := range []int{1, 3} {
+		cluster := startCluster(t, 100, mirrorCount)
+		c := &client{t: t, cluster: cluster, mirror: cluster.Mirrors[0], log: cluster.Log}
+		c.mirror.Configure = func(config *mirror.Config) { config.Logs[0].FloorFromCheckpoint = true }
+		c.addCheckpoint(0, 100)
+		c.mirror.Restart(c.mirror.Disk)
+		cluster.Run(time.Minute)
+		c.requireCosignature(c.addEntries(0, 100), 100)
+	}
+}

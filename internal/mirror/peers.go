@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -22,8 +23,11 @@ import (
 // minConfirmingPeerCount keeps an empty or incomplete list of peers from confirming anything.
 const minConfirmingPeerCount = 2
 
-// peerResponses contains, by index in Peers, the checkpoint of each peer that has responded. nil means that the peer has none.
+// peerResponses contains, by index in Peers, the checkpoint of each peer that has responded. One of size 0 means that the peer has
+// none. nil stands for status 404, which a gateway may have sent in its place.
 type peerResponses map[int]*mtc.SignedCheckpoint
+
+func (r peerResponses) isEmpty(index int) bool { return r[index] == nil || r[index].Size == 0 }
 
 type peerQuery func(peer mirrorclient.Transport, done func(*mtc.SignedCheckpoint, error))
 
@@ -74,7 +78,7 @@ func (p *peerSet) fetchPendingCheckpoint(peer mirrorclient.Transport, done func(
 			p.fetchCosignedCheckpoint(peer, done)
 			return
 		}
-		done(checkpoint, err)
+		done(cmp.Or(checkpoint, new(mtc.SignedCheckpoint)), err)
 	})
 }
 
@@ -91,8 +95,8 @@ func (p *peerSet) mergeResponses(responses peerResponses, size uint64) *minimumS
 // count, because a gateway may have responded in its place.
 func (p *peerSet) checkQuorum(responses peerResponses, isUsed bool) error {
 	mirrorCount, responseCount := len(p.transports)+1, 0
-	for _, checkpoint := range responses {
-		if checkpoint != nil || !isUsed {
+	for index := range responses {
+		if !responses.isEmpty(index) || !isUsed {
 			responseCount++
 		}
 	}
@@ -100,4 +104,14 @@ func (p *peerSet) checkQuorum(responses peerResponses, isUsed bool) error {
 		return fmt.Errorf("%d of %d peers have reported their checkpoints, expected %d", responseCount, len(p.transports), quorum)
 	}
 	return nil
+}
+
+// haveAllResponded reports whether responses has a response of each peer itself.
+func (p *peerSet) haveAllResponded(responses peerResponses) bool {
+	for index := range p.transports {
+		if responses[index] == nil {
+			return false
+		}
+	}
+	return true
 }

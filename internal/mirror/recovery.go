@@ -18,10 +18,18 @@ const (
 
 // startRecovery retries storage that has failed. It runs on the loop.
 func (l *mirroredLog) startRecovery() {
-	if l.view.Load().failure != nil && !l.isRecovering {
+	if l.view.Load().getFailure() != nil && !l.isRecovering {
 		l.isRecovering = true
 		l.config.Loop.Go(l.recoverStorage, func() { l.isRecovering = false })
 	}
+}
+
+// getFailure also finds a failed write of maintenance, which no upload reveals in a frozen or idle log.
+func (v *logView) getFailure() error {
+	if v.failure == nil && v.storage != nil {
+		return v.storage.store.Err()
+	}
+	return v.failure
 }
 
 // recoverStorage loads the log if need be, and makes all of its state durable. Nothing that was
@@ -30,7 +38,7 @@ func (l *mirroredLog) recoverStorage() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	view := *l.view.Load()
-	if view.failure == nil || errors.Is(view.failure, errClosed) {
+	if view.failure = view.getFailure(); view.failure == nil || errors.Is(view.failure, errClosed) {
 		return
 	}
 	previousFailure := view.failure

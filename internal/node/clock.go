@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/liveconfig"
 )
 
 // A mirror compares less often, because its peers belong to other operators.
@@ -28,8 +29,14 @@ func (n *node) startClock() {
 		OnChange: func(error) { n.reportClock() },
 	}
 	if n.config.Mirror != nil {
-		peers := listMirrorClockPeers(n.config.Mirror)
-		settings.ListPeers = func() []clock.Peer { return peers }
+		var keys *liveconfig.Keys
+		var peers []clock.Peer
+		settings.ListPeers = func() []clock.Peer {
+			if current := n.live.CurrentKeys(); current != keys {
+				keys, peers = current, listMirrorClockPeers(current.MirroredCAs)
+			}
+			return peers
+		}
 		settings.Interval, settings.PeersAreOptional = mirrorClockInterval, true
 	}
 	var confirmed *clock.Clock
@@ -92,14 +99,14 @@ func (n *node) listClockPeers() (peers []clock.Peer) {
 
 // listMirrorClockPeers returns the servers of the mirrored CAs and of the other mirrors. Among several CAs, the servers
 // of each share a vote, so that no CA stops the cosigning for another.
-func listMirrorClockPeers(settings *config.MirrorSettings) (peers []clock.Peer) {
-	for _, ca := range settings.CAs {
+func listMirrorClockPeers(cas []config.AcceptedCA) (peers []clock.Peer) {
+	for _, ca := range cas {
 		var caHost string
 		for index, prefix := range slices.Concat(ca.URLs, ca.PeerURLs) {
 			parsed, err := url.Parse(prefix)
 			if err == nil && !slices.ContainsFunc(peers, func(peer clock.Peer) bool { return peer.Name == parsed.Host }) {
 				host := parsed.Hostname()
-				if len(settings.CAs) > 1 && index < len(ca.URLs) {
+				if len(cas) > 1 && index < len(ca.URLs) {
 					caHost = cmp.Or(caHost, host)
 					host = caHost
 				}

@@ -89,6 +89,9 @@ func (f *follower) copyHead(head *sequencerapi.Head) (isComplete bool, err error
 	if f.storage.isLost() {
 		return false, errStorageLost
 	}
+	if err := f.storage.getStore().Err(); err != nil { // A repair has failed to write, and an unchanged head would not show that.
+		return false, err
+	}
 	next := *f.views.current.Load()
 	next.head.LandmarkInterval = head.LandmarkInterval
 	if err := f.copyLogs(&next, head.Logs); err != nil {

@@ -62,6 +62,7 @@ func (h *httpHandler) route(request publichttp.Request) publichttp.Response {
 // serveLog serves the paths below the prefix URL of a log number that the CA may use.
 func (h *httpHandler) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
 	current, path := h.views.getPublic(), request.Path
+	isMissing := func(v *view) bool { return v.isBeyond(logNumber, path) }
 	switch {
 	case strings.HasPrefix(path, mirrorapi.PathSealedSize):
 		return h.sealedSizes.serve(logNumber, path)
@@ -73,18 +74,33 @@ func (h *httpHandler) serveLog(logNumber uint16, request publichttp.Request) pub
 		return h.serveImmutable(logNumber, request)
 	case current == nil:
 		return newCatchingUpError()
-	case int(logNumber) > len(current.logs):
-		return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
-	}
-	switch log := current.logs[logNumber-1]; {
+	case isMissing(current):
+		return h.serveBeyondView(isMissing, func(head *sequencerapi.Head) bool {
+			if strings.HasPrefix(path, landmarkproof.PathPrefix) && int(logNumber) <= len(head.Logs) {
+				return head.NextEvent <= h.views.current.Load().head.NextEvent
+			}
+			return isMissing(&view{head: *head})
+		}, func() publichttp.Response { return h.serveLog(logNumber, request) })
 	case path == "/checkpoint":
-		return serveCheckpoint(&current.head.Logs[logNumber-1])
+		return publichttp.NewResponse(contentTypeText, cacheCheckpoint, current.head.Logs[logNumber-1].Checkpoint)
 	case path == "/landmarks":
-		return h.serveLandmarks(current, log)
-	case strings.HasPrefix(path, landmarkproof.PathPrefix):
-		return log.proofHandler(request)
+		return h.serveLandmarks(current, current.logs[logNumber-1])
+	case strings.HasPrefix(path, landmarkproof.PathPrefix) && int(logNumber) <= len(current.logs):
+		return current.logs[logNumber-1].proofHandler(request)
 	}
 	return publichttp.NewError(http.StatusNotFound, "the log has no such resource")
+}
+
+// isBeyond reports whether path names a checkpoint, a list of landmarks or a landmark proof that only a later view may have.
+func (v *view) isBeyond(logNumber uint16, path string) bool {
+	switch path {
+	case "/checkpoint":
+		return v.getSize(logNumber) == 0
+	case "/landmarks":
+		return int(logNumber) > len(v.head.Logs)
+	}
+	_, last, isProof := landmarkproof.ParsePath(path)
+	return isProof && (int(logNumber) > len(v.head.Logs) || last > v.events.GetLatestLandmark(logNumber).Number)
 }
 
 // serveImmutable serves tiles and consistency proofs, also from a view that may be outdated.
@@ -95,29 +111,32 @@ func (h *httpHandler) serveImmutable(logNumber uint16, request publichttp.Reques
 	} else if !current.ready {
 		return newCatchingUpError()
 	}
-	switch isBeyond := tilehttp.IsBeyondSize(request.Path, current.getSize(logNumber)); {
+	isMissing := func(v *view) bool { return tilehttp.IsBeyondSize(request.Path, v.getSize(logNumber)) }
+	switch isBeyond := isMissing(current); {
 	case !isBeyond && int(logNumber) <= len(current.logs) && current.logs[logNumber-1] != nil:
 		return current.logs[logNumber-1].tileHandler(request)
 	case !current.ready:
 		return newCatchingUpError()
 	case isBeyond:
-		return h.serveBeyondView(logNumber, request)
+		return h.serveBeyondView(isMissing, func(head *sequencerapi.Head) bool { return isMissing(&view{head: *head}) },
+			func() publichttp.Response { return h.serveImmutable(logNumber, request) })
 	}
 	return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 }
 
-// serveBeyondView responds to a request for a tile or consistency proof that the reader was missing at its arrival. Another
-// reader may have published it, so only a linearizable head shows that it does not exist.
-func (h *httpHandler) serveBeyondView(logNumber uint16, request publichttp.Request) publichttp.Response {
+// serveBeyondView responds to a request for a resource that the reader was missing at its arrival. Another reader may have
+// published it, so only a linearizable head shows that it does not exist. It calls serve if the reader has it meanwhile.
+func (h *httpHandler) serveBeyondView(isMissing func(*view) bool, isMissingAt func(*sequencerapi.Head) bool, serve func() publichttp.Response) publichttp.Response {
 	if _, err := h.views.checkAge(); err != nil {
 		return newCatchingUpError()
 	}
 	query, _ := h.sealedSizes.join(headQueryKey, mirrorapi.Nonce{}, false)
-	switch hasResponse := query.awaitReply(); {
-	case !tilehttp.IsBeyondSize(request.Path, h.views.current.Load().getSize(logNumber)):
-		return h.serveImmutable(logNumber, request)
-	case hasResponse && tilehttp.IsBeyondSize(request.Path, (&view{head: *query.head}).getSize(logNumber)):
-		return publichttp.NewError(http.StatusNotFound, "the resource is beyond the log's checkpoint")
+	isConfirmed := query.awaitReply() && isMissingAt(query.head)
+	switch current := h.views.current.Load(); {
+	case !isMissing(current):
+		return serve()
+	case isConfirmed && current.ready:
+		return publichttp.NewError(http.StatusNotFound, "the log does not have this resource yet")
 	}
 	return newCatchingUpError()
 }
@@ -125,13 +144,6 @@ func (h *httpHandler) serveBeyondView(logNumber uint16, request publichttp.Reque
 // newCatchingUpError returns the response of a reader that is below its minimum head, or may be behind another.
 func newCatchingUpError() publichttp.Response {
 	return publichttp.NewError(http.StatusServiceUnavailable, "the reader is catching up")
-}
-
-func serveCheckpoint(head *sequencerapi.LogHead) publichttp.Response {
-	if head.Size == 0 {
-		return publichttp.NewError(http.StatusNotFound, "the log has no checkpoint yet")
-	}
-	return publichttp.NewResponse(contentTypeText, cacheCheckpoint, head.Checkpoint)
 }
 
 func newProofHandler(log *logstore.Log, getView func() *view) publichttp.Handler {

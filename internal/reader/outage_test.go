@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -114,4 +115,35 @@ func TestReaderThatCannotWriteIsNotReady(t *testing.T) {
 	sequencertest.StartNodes(cluster.Replicas...)
 	cluster.WaitForCheckpoint(1, 11, full)
 	cluster.WaitUntil("the reader is ready", func() bool { return full.ReaderStatus().Ready })
+}
+
+func TestReaderDeniesNothingWithoutTheSequencer(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	reader, paths := cluster.Readers[0], []string{"/1/checkpoint", "/1/landmark-proof/1-1", "/2/checkpoint", "/2/landmarks"}
+	for _, path := range paths {
+		waitForStatusCode(cluster, reader, path, http.StatusNotFound)
+	}
+	sequencertest.StopNodes(cluster.Replicas...) // The reader cannot tell what they have published last.
+	for _, path := range paths {
+		checkResponses(t, reader, expectedResponse{path: path, status: http.StatusServiceUnavailable})
+	}
+	checkResponses(t, reader, expectedResponse{path: "/1/landmarks", status: 200}, expectedResponse{path: "/1/landmark-proof/2-1", status: 404})
+}
+
+func TestIdleReaderRepairsAfterAFailedWrite(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	reader := cluster.Readers[0]
+	cluster.StepClock(cluster.Now().Truncate(time.Hour).Add(time.Hour).Sub(cluster.Now())) // No interval ends during the test.
+	cluster.DownloadLandmarkRelative(cluster.NewShard(0).Issue(300)[299], reader)
+	testutil.RequireNoError(t, reader.Disk.RemoveAll(logstore.GetTileDirectory(reader.Disk, sequencertest.LogDirectory, 1)+"/segments"))
+	if reader.GetReader().Store().GetLog(1).Tiles.Repairer.ProbeSegment(t.Context(), 0) == nil {
+		t.Fatal("the probe has found a deleted segment")
+	}
+	cluster.WaitUntil("the segment is repaired", func() bool {
+		status, _, _ := reader.Get("/1/tile/entries/000")
+		log := reader.GetReader().Store().GetLog(1)
+		return status == http.StatusOK && log != nil && log.Tiles.Repairer.HasSegmentFile(0)
+	})
 }

@@ -202,6 +202,9 @@ func (s *Sequencer) maintainStore() {
 				s.prefersReaders = !s.prefersReaders
 				s.logger.Error("repairing the log store failed", "error", err)
 			}
+			if err := store.Err(); err != nil && store == s.Store() { // Only the next start of the replica makes it writable.
+				s.replica.Halt(fmt.Errorf("%w: %w", raftgroup.ErrStorage, err))
+			}
 			s.loop.After(repairInterval, func() { s.repairing = false })
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,8 @@ type Archive interface {
 // localBytes. A segment that fails verification stays, and is listed in CorruptSegments. Offload
 // must not run concurrently with itself or Prune. Both also work after a failed write.
 //
-// The segments that Root needs for pinnedSizes stay too, beyond localBytes.
+// The segments that Root needs for pinnedSizes stay too, beyond localBytes. So does a segment beyond all of them whose
+// object has other entries: those may be cosigned ones of an earlier store, and these of a fork.
 func (s *Store) Offload(ctx context.Context, localBytes int64, pinnedSizes ...uint64) error {
 	return s.archiver.offload(ctx, localBytes, pinnedSizes)
 }
@@ -58,11 +60,31 @@ func (a *archiver) offload(ctx context.Context, localBytes int64, pinnedSizes []
 		if !slices.ContainsFunc(pinnedSizes, func(size uint64) bool {
 			return size>>a.segments.height == number && size%a.segments.getSegmentSize() != 0
 		}) {
-			group.Go(func() error { return a.offloadSegment(ctx, number) })
+			group.Go(func() error {
+				if len(pinnedSizes) > 0 && (number+1)<<a.segments.height > slices.Max(pinnedSizes) {
+					if hasOther, err := a.hasOtherObject(number); hasOther || err != nil {
+						return err
+					}
+				}
+				return a.offloadSegment(ctx, number)
+			})
 		}
 	}
 	err = group.Wait()
 	return errors.Join(err, a.findFirstLocal(a.segments.files.firstLocal.Load()))
+}
+
+// hasOtherObject reports whether the archive has an object for segment number with another root than the store's.
+func (a *archiver) hasOtherObject(number uint64) (bool, error) {
+	root, err := readSegmentRoot(func(number uint64, buffer []byte, offset int64) error {
+		return a.segments.files.archive.ReadAt(formatSegmentName(number), buffer, offset)
+	}, segmentLayout{a.segments.height}, number)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("archive segment %d: %w", number, err)
+	}
+	return root != a.segments.getRoots()[number], nil
 }
 
 // IsRootArchived reports whether Root may wait for the archive at size.

@@ -160,6 +160,22 @@ func TestSkipOfAnEmptiedStoreDeletesNoObject(t *testing.T) {
 	}
 }
 
+func TestUnpublishedSegmentReplacesNoObjectOfAnotherBranch(t *testing.T) {
+	options, archive := getArchiveOptions(vfs.NewMem())
+	testutil.RequireNoError(t, createStore(t, options, newReferenceLog(testSegmentSize)).Offload(t.Context(), 0))
+	name, forked := formatSegmentName(0), slices.Repeat([][]byte{mtc.NullEntry()}, testSegmentSize)
+	original := archive.objects[name]
+	options.FS = vfs.NewMem()
+	store := openStore(t, options)
+	testutil.RequireNoError(t, errors.Join(store.Append(0, forked, HashEntries(forked)), store.Sync()))
+	for _, publishedSize := range []uint64{0, testSegmentSize} {
+		testutil.RequireNoError(t, store.Offload(t.Context(), 0, publishedSize))
+		if isKept := slices.Equal(archive.objects[name], original); isKept != (publishedSize == 0) {
+			t.Errorf("with the published size %d, the object is kept: %v", publishedSize, isKept)
+		}
+	}
+}
+
 func TestOutdatedArchivedMinimumPrunesNoStoredSegment(t *testing.T) {
 	log := newReferenceLog(4 * testSegmentSize)
 	options, archive := getArchiveOptions(vfs.NewMem())

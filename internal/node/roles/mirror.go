@@ -21,6 +21,8 @@ import (
 func (e *Environment) startMirror() (*Role, error) {
 	var cas atomic.Pointer[[]config.AcceptedCA]
 	cas.Store(&e.Keys.MirroredCAs)
+	var keyWarnings atomic.Pointer[[]string]
+	keyWarnings.Store(new([]string))
 	server, err := mirror.New(mirror.Config{
 		Loop: e.Loop, FS: vfs.Default, Directory: e.Config.DataDirectory, Logs: e.listMirroredLogs(e.Keys.MirroredCAs),
 		Signer: e.Keys.Signer, Logger: e.Logger, Registerer: e.Registry,
@@ -39,21 +41,24 @@ func (e *Environment) startMirror() (*Role, error) {
 	e.Listeners.ServePublic(server, e.WaitForCPU)
 	return &Role{
 		GetStatus: func() nodeapi.RoleStatus {
-			status := server.Status()
+			status, warnings := server.Status(), slices.Clone(*keyWarnings.Load())
 			if status.Ready && status.Reason != "" {
-				return nodeapi.RoleStatus{Ready: true, Warnings: []string{status.Reason}, Details: status}
+				return nodeapi.RoleStatus{Ready: true, Warnings: append(warnings, status.Reason), Details: status}
 			}
-			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
+			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Warnings: warnings, Details: status}
 		},
 		Reload: func(settings *config.Node, _ *liveconfig.Keys) error {
 			reloaded, err := settings.LoadAcceptedCAs()
-			if err == nil {
-				err = server.SetLogs(e.listMirroredLogs(reloaded))
+			if err != nil {
+				return err
 			}
-			if err == nil {
-				cas.Store(&reloaded)
+			warnings := config.KeepListedKeys(reloaded, *cas.Load())
+			if err := server.SetLogs(e.listMirroredLogs(reloaded)); err != nil {
+				return err
 			}
-			return err
+			cas.Store(&reloaded)
+			keyWarnings.Store(&warnings)
+			return nil
 		},
 		Close: server.Close,
 	}, nil

@@ -46,7 +46,10 @@ func NewHandler(hashes mtc.HashReader, getSize func(number uint64) (size uint64,
 
 // serveRequest responds with the cached parts themselves, so a slow client keeps no copy of them.
 func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
-	first, last, found := h.parseRange(strings.TrimPrefix(request.Path, PathPrefix))
+	first, last, found := ParsePath(request.Path)
+	if found {
+		_, found = h.getSize(last)
+	}
 	if !found {
 		return publichttp.NewError(http.StatusNotFound, "not a range of at most "+strconv.Itoa(maxLandmarkCount)+" known landmarks")
 	}
@@ -61,16 +64,16 @@ func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 	return publichttp.NewResponse("application/octet-stream", "public, max-age=3600", parts...)
 }
 
-// parseRange accepts "<first>-<last>" if those landmarks are published.
-func (h *handler) parseRange(numberRange string) (first, last uint64, found bool) {
+// ParsePath returns the landmark numbers of a path for which a proof can exist.
+func ParsePath(path string) (first, last uint64, isValid bool) {
+	numberRange, hasPrefix := strings.CutPrefix(path, PathPrefix)
 	firstField, lastField, _ := strings.Cut(numberRange, "-")
 	first, firstErr := mtc.ParseDecimal(firstField)
 	last, lastErr := mtc.ParseDecimal(lastField)
-	if firstErr != nil || lastErr != nil || first == 0 || first > last || last-first >= maxLandmarkCount {
+	if !hasPrefix || firstErr != nil || lastErr != nil || first == 0 || first > last || last-first >= maxLandmarkCount {
 		return 0, 0, false
 	}
-	_, found = h.getSize(last)
-	return first, last, found
+	return first, last, true
 }
 
 func (h *handler) computePart(_ context.Context, key partKey) ([]byte, error) {

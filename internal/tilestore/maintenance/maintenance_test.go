@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -281,5 +282,27 @@ func TestScrubContinuesAfterTheClockIsSetBack(t *testing.T) {
 	}
 	if scrubCount != 3 {
 		t.Errorf("%d scrubs in 3 intervals, expected 3", scrubCount)
+	}
+}
+
+func TestRepairTriesAFailingSourceOnlyOnce(t *testing.T) {
+	entries, fs, signer := storetest.NewEntries(t, 3*segmentSize), vfs.NewMem(), newSigner(t)
+	var requestCount atomic.Int32
+	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer failing.Close()
+	log := Log{
+		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{FS: fs}, entries),
+		SourceURLs: []string{failing.URL, startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)},
+	}
+	for _, name := range testutil.Must(fs.List(storetest.Directory + "/segments")) {
+		testutil.RequireNoError(t, fs.Remove(storetest.Directory+"/segments/"+name))
+	}
+	_ = log.Store.Repairer.FindDeletedSegments() // It reports the missing ones.
+	testutil.RequireNoError(t, newMaintainer(Policy{}).maintainLog(t.Context(), log, time.Now()))
+	if count := log.Store.Repairer.RepairCount(); count != 3 || requestCount.Load() != 1 {
+		t.Errorf("%d repairs took %d requests to the failing source, expected 3 and 1", count, requestCount.Load())
 	}
 }

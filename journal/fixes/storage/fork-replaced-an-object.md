@@ -1,0 +1,9 @@
+# An uncosigned branch replaced an object in a mirror's bucket
+
+- **Found by** an independent test of the mirrors and their storage (model-labelled).
+- **Symptom.** A lead from reading, which the test below reproduces: a mirror that has lost its disk accepts any branch as pending, and offloaded its segments over the objects of the one that it had cosigned.
+- **Cause.** An upload to the bucket replaced any object of that name.
+- **Fix.** A segment beyond the node's checkpoint stays on the disk if its object has another root.
+- **Rejected.** Offloading only published segments: a mirror whose disk is smaller than the log could never catch up.
+- **Cost.** One range request for each segment that is offloaded during a catch-up.
+- **Test.** `TestUnpublishedSegmentReplacesNoObjectOfAnotherBranch`.
