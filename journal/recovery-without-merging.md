@@ -72,3 +72,4 @@ The old archive looked complete, the three mirrors that responded knew nothing, 
 | **Wait for 3** | This fork, which needs a restored archive. The manual forbids that, and states the limit. |
 
 A restart with two dead mirrors must resume without an operator, and the sequencer gets the same inputs in both cases. So no rule gives both.
+That was wrong: [the inputs differ](fixes/recovery/rolled-back-mirror-completed-the-quorum.md).

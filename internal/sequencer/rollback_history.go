@@ -35,7 +35,8 @@ var (
 // The check compares the state with every reader, and with every mirror for all logs from getFirstCheckedLog on:
 //
 //   - If the WAL archive confirms the history, the state is complete unless the archive was rolled back too. The check needs a
-//     quorum of mirrors, and waits up to confirmedHistoryTimeout for the other nodes that have not failed to respond.
+//     quorum of mirrors, and waits up to confirmedHistoryTimeout for the other nodes that have not failed to respond. A
+//     mirror that has restarted may have been rolled back with the archive, so the quorum must not depend on one.
 //   - Otherwise any node may be the only one that is ahead, so it needs them all, except those in the operator's waiver.
 //     No waiver replaces the quorum of mirrors.
 //
@@ -203,13 +204,26 @@ func (h *historyCheck) restoreSeal(size uint64) {
 }
 
 // hasMirrorQuorum reports whether a quorum of mirrors has responded. Every certified checkpoint is on one of them.
-func (h *historyCheck) hasMirrorQuorum() bool {
+func (h *historyCheck) hasMirrorQuorum() bool { return h.hasMirrorQuorumWithout(-1) }
+
+func (h *historyCheck) hasMirrorQuorumWithout(omittedIndex int) bool {
 	d := h.detector
 	hasResponded := make([]bool, len(h.mirrorErrors))
 	for i, err := range h.mirrorErrors {
-		hasResponded[i] = err == nil && d.isQueried[i]
+		hasResponded[i] = err == nil && d.isQueried[i] && i != omittedIndex
 	}
 	return d.config.hasQuorum(hasResponded, d.loop.Now())
+}
+
+// dependsOnRestartedMirror reports whether the quorum needs a mirror whose disk may be old. A restarted mirror serves its
+// checkpoint, which the rollbackCheck asks for, only once a checked sequencer or a peer quorum has confirmed its disk.
+func (h *historyCheck) dependsOnRestartedMirror() bool {
+	for i, isServing := range h.detector.check.hasResponded {
+		if !isServing && !h.hasMirrorQuorumWithout(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasReadersAndQuorum reports whether every reader and a quorum of mirrors have responded.
@@ -229,10 +243,10 @@ func (h *historyCheck) listAwaitedNodes() (nodes []string) {
 			nodes = append(nodes, fmt.Sprintf("reader %d (%v)", i+1, err))
 		}
 	}
-	hasQuorum := h.hasMirrorQuorum()
+	hasQuorum, needsAnother := h.hasMirrorQuorum(), h.dependsOnRestartedMirror()
 	for i, err := range h.mirrorErrors {
 		id := d.config.Mirrors[i].Verifier.ID().String()
-		if isAwaited(err) && !slices.Contains(h.waiver.MirrorIDs, id) || err != nil && !hasQuorum {
+		if (isAwaited(err) || err != nil && needsAnother) && !slices.Contains(h.waiver.MirrorIDs, id) || err != nil && !hasQuorum {
 			nodes = append(nodes, fmt.Sprintf("mirror %s (%v)", id, err))
 		}
 	}
@@ -252,7 +266,7 @@ func (h *historyCheck) awaitsClosedLogComparison() bool {
 func (h *historyCheck) describeWait() string {
 	const prefix = "a rollback of the sequencer is not ruled out; waiting for "
 	awaited := strings.Join(h.listAwaitedNodes(), ", ")
-	if awaited == "" || !h.hasMirrorQuorum() || h.isConfirmed() {
+	if awaited == "" || !h.hasMirrorQuorum() || h.isConfirmed() && !h.dependsOnRestartedMirror() {
 		return prefix + cmp.Or(awaited, "the replicas")
 	}
 	return prefix + awaited + `; to continue without a node that cannot return, run "mtca admin recover --without NODE"`

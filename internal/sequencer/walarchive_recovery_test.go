@@ -135,6 +135,39 @@ func TestConfirmedHistoryNeedsOnlyAQuorumOfMirrors(t *testing.T) {
 	requireLeaderAwaits(t, cluster, "mirror 32473.2.2")
 }
 
+func TestMirrorThatIsRolledBackWithTheArchiveCompletesNoQuorum(t *testing.T) {
+	archive := newTestArchive(t)
+	cluster, shard := archive.startCluster(sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	restored := slices.Concat(cluster.Replicas, cluster.Readers, cluster.Mirrors[2:3])
+	rollBack := backUp(restored...)
+	waitForArchive(cluster)
+	oldStore := archive.current.Load().Clone()
+	sequencertest.StopNodes(cluster.Mirrors[3:]...)
+	shard.Issue(1)
+	sequencertest.StopNodes(slices.Concat(restored, cluster.Mirrors[:2])...)
+	oldStore.Restart()
+	archive.current.Store(oldStore)
+	sequencertest.StartNodes(cluster.Mirrors[3:]...)
+	rollBack()
+	requireLeaderAwaits(t, cluster, "--without")
+	sequencertest.StartNodes(cluster.Mirrors[0])
+	waitForHalt(t, cluster, "mirror 32473.2.1 holds a checkpoint of size 2")
+}
+
+func TestRestartOfEveryNodeNeedsFourMirrorsOrTheOperator(t *testing.T) {
+	cluster, shard := startArchivedCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	sequencertest.StopNodes(cluster.Mirrors[0])
+	backUp(slices.Concat(cluster.Replicas, cluster.Mirrors[1:])...)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
+	sequencertest.StopNodes(cluster.Mirrors[1])
+	backUp(slices.Concat(cluster.Replicas, cluster.Mirrors[2:])...)
+	requireLeaderAwaits(t, cluster, "mirror 32473.2.2")
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Mirrors[:2]...)))
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 2))
+}
+
 func TestRestartDuringASuspensionWaitsForEveryNodeOrTheArchive(t *testing.T) {
 	archive := newTestArchive(t)
 	cluster, shard := archive.startCluster(sequencertest.Options{})
