@@ -282,6 +282,7 @@ func TestMirrorWithoutExtensionsIsChecked(t *testing.T) {
 	isBehindGateway.Store(false)
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	shard.Issue(1)
+	cluster.WaitForCheckpoint(2, 1, cluster.Mirrors...) // A mirror with only the pending checkpoint gives another reason.
 	rollBack()
 	waitForHalt(t, cluster, "holds log 2")
 }
