@@ -72,6 +72,9 @@ func (c *Copier) copyLog(number uint16, targets []Target, done func(error)) {
 				if log, err = c.Store.OpenLog(number); err != nil {
 					return err
 				}
+				if err := c.Store.deleteUncommittedBatches(log, target); err != nil {
+					return err
+				}
 				return log.Batches.DeleteBefore(min(target.ExpiredSize, log.Batches.End())) // The entries may need the space.
 			}, next)
 		},

@@ -30,6 +30,12 @@ func (s *Store) importLogs(ctx context.Context, source *walarchive.Snapshot, tar
 		if err != nil {
 			return err
 		}
+		if log.importSource.Load() != source { // A repeated import continues where it stopped.
+			if err := s.deleteUncommittedBatches(log, target); err != nil {
+				return err
+			}
+			log.importSource.Store(source)
+		}
 		// The entries may need the space.
 		if err := log.Batches.DeleteBefore(min(target.ExpiredSize, log.Batches.End())); err != nil {
 			return err
@@ -40,6 +46,9 @@ func (s *Store) importLogs(ctx context.Context, source *walarchive.Snapshot, tar
 		if err := log.importBatches(ctx, source, target); err != nil {
 			return fmt.Errorf("importing the batch records of log %d: %w", log.Number, err)
 		}
+	}
+	for _, log := range s.listLogs() {
+		log.importSource.Store(nil)
 	}
 	return s.Sync()
 }

@@ -28,10 +28,12 @@ const (
 func Serve(mux *rpc.Mux, loop eventloop.Loop, getStore func() *Store) {
 	server := &fetchServer{loop: loop, getStore: getStore}
 	sequencerapi.FetchEntries.Handle(mux, func(request *sequencerapi.EntriesRequest, reply func(*sequencerapi.EntriesReply, error)) {
-		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.EntriesReply, error) { return log.readEntries(request, loop) })
+		serveFetch(server, request.LogNumber, reply, func(_ *Store, log *Log) (*sequencerapi.EntriesReply, error) { return log.readEntries(request, loop) })
 	})
 	sequencerapi.FetchBatches.Handle(mux, func(request *sequencerapi.BatchesRequest, reply func(*sequencerapi.BatchList, error)) {
-		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.BatchList, error) { return log.readBatches(request) })
+		serveFetch(server, request.LogNumber, reply, func(store *Store, log *Log) (*sequencerapi.BatchList, error) {
+			return log.readBatches(request, store.getCommittedEnd(log))
+		})
 	})
 }
 
@@ -42,7 +44,7 @@ type fetchServer struct {
 }
 
 // serveFetch reports every failure as rpc.ErrUnavailable, because another node may have the data.
-func serveFetch[Reply any](s *fetchServer, logNumber uint16, reply func(*Reply, error), read func(*Log) (*Reply, error)) {
+func serveFetch[Reply any](s *fetchServer, logNumber uint16, reply func(*Reply, error), read func(*Store, *Log) (*Reply, error)) {
 	store := s.getStore()
 	if store == nil || store.GetLog(logNumber) == nil {
 		reply(nil, fmt.Errorf("%w: log %d is not open", rpc.ErrUnavailable, logNumber))
@@ -55,7 +57,7 @@ func serveFetch[Reply any](s *fetchServer, logNumber uint16, reply func(*Reply, 
 	}
 	s.loop.Go(func() {
 		defer s.activeCount.Add(-1)
-		result, err := read(store.GetLog(logNumber))
+		result, err := read(store, store.GetLog(logNumber))
 		if err != nil {
 			err = fmt.Errorf("%w: reading log %d: %w", rpc.ErrUnavailable, logNumber, err)
 		}
@@ -101,12 +103,15 @@ func (l *Log) readEntries(request *sequencerapi.EntriesRequest, loop eventloop.L
 	return reply, err
 }
 
-func (l *Log) readBatches(request *sequencerapi.BatchesRequest) (*sequencerapi.BatchList, error) {
+func (l *Log) readBatches(request *sequencerapi.BatchesRequest, committedEnd uint64) (*sequencerapi.BatchList, error) {
 	if expiredSize := l.Batches.getExpiredSize(); request.AcceptsExpiredSize && request.Start < expiredSize {
 		return &sequencerapi.BatchList{ExpiredSize: expiredSize}, nil
 	}
+	if request.Start >= committedEnd {
+		return nil, fmt.Errorf("the committed batch records end at index %d, expected index %d", committedEnd, request.Start)
+	}
 	reply := &sequencerapi.BatchList{}
-	for index, byteCount := request.Start, 0; index < request.End && byteCount < maxReplyBytes; {
+	for index, byteCount := request.Start, 0; index < min(request.End, committedEnd) && byteCount < maxReplyBytes; {
 		record, err := l.Batches.Read(index)
 		if err != nil {
 			return nil, err

@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -24,7 +25,10 @@ type Options struct {
 	Tiles tilestore.Options
 	// GetArchive, if not nil, returns the archive of a log's tile store, or nil.
 	GetArchive func(logNumber uint16) tilestore.Archive
-	Logger     *slog.Logger
+	// GetCertifiedSize, if not nil, returns the end of a log's committed batch records. Otherwise all stored ones are
+	// committed. It is called on any goroutine.
+	GetCertifiedSize func(logNumber uint16) uint64
+	Logger           *slog.Logger
 }
 
 // Store is the logs of one CA. It is safe for concurrent use.
@@ -45,6 +49,9 @@ type Log struct {
 	Batches *BatchStore
 	// Summaries is empty, except on a reader.
 	Summaries *SummaryStore
+
+	// importSource is the snapshot from which an import has taken all uncommitted batch records, or nil.
+	importSource atomic.Pointer[walarchive.Snapshot]
 }
 
 // Open opens the logs that exist in the store's directory.

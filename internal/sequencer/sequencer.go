@@ -50,11 +50,13 @@ type Sequencer struct {
 	// stopwatch extends the ages of the landmarks.
 	stopwatch retention.Stopwatch
 
-	store      atomic.Pointer[logstore.Store] // the machine's, for other goroutines
-	download   *logstore.Copier               // of the last FetchExternal
-	syncing    bool
-	syncedSize uint64 // the size of the current log when the last background Sync began
-	repairing  bool
+	store atomic.Pointer[logstore.Store] // the machine's, for other goroutines
+	// appliedTargets describes the applied state to the store.
+	appliedTargets atomic.Pointer[[]logstore.Target]
+	download       *logstore.Copier // of the last FetchExternal
+	syncing        bool
+	syncedSize     uint64 // the size of the current log when the last background Sync began
+	repairing      bool
 	// prefersReaders alternates after a failed repair, so that unresponsive or useless sources hide no other.
 	prefersReaders bool
 

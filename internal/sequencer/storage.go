@@ -24,6 +24,7 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 	err := a.openStore()
 	if err == nil {
 		err = a.machine.Load(database)
+		a.appliedTargets.Store(new(a.machine.ListTargets()))
 	}
 	a.loaded = err == nil
 	a.stopwatch.Observe(a.machine.GetAges(), a.loop.Monotonic)
@@ -32,6 +33,7 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 
 func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
 	result, err := a.machine.Apply(batch, command)
+	a.appliedTargets.Store(new(a.machine.ListTargets()))
 	a.loaded = err == nil
 	a.stopwatch.Observe(a.machine.GetAges(), a.loop.Monotonic)
 	a.postChange()
@@ -113,12 +115,20 @@ func (s *Sequencer) openStore() error {
 		}
 		s.logger.Error("opening the log store again, because some of its files were deleted", "close_error", s.closeStore())
 	}
-	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.logger})
+	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, GetCertifiedSize: s.getCertifiedSize, Logger: s.logger})
 	if err == nil {
 		s.machine.SetStore(store)
 		s.store.Store(store)
 	}
 	return err
+}
+
+// getCertifiedSize implements logstore.Options.GetCertifiedSize.
+func (s *Sequencer) getCertifiedSize(logNumber uint16) uint64 {
+	if targets := s.appliedTargets.Load(); targets != nil && int(logNumber) <= len(*targets) {
+		return (*targets)[logNumber-1].CertifiedSize
+	}
+	return 0
 }
 
 // getLinkedSize returns the number of entries of log 1 that linkInitialLog provides.

@@ -3968,8 +3968,8 @@ func (z LogSummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
 	o = msgp.AppendBool(o, z.IsNextLogUnused)
@@ -3977,6 +3977,7 @@ func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SignedSize)
 	o = msgp.AppendBool(o, z.MatchesReaders)
 	o = msgp.AppendInt(o, z.ShardCount)
+	o = msgp.AppendUint64(o, z.RestoreID)
 	return
 }
 
@@ -4045,6 +4046,14 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestoreID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4059,7 +4068,7 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size
 	return
 }
 
@@ -4239,8 +4248,8 @@ func (z OverviewRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
@@ -4252,6 +4261,7 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Frontier {
 		o = msgp.AppendBytes(o, (z.Frontier[za0002])[:])
 	}
+	o = msgp.AppendBool(o, z.IsSuperseded)
 	return
 }
 
@@ -4345,6 +4355,14 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSuperseded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSuperseded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4359,7 +4377,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Frontier) * (32 * (msgp.ByteSize)))
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Frontier) * (32 * (msgp.ByteSize))) + msgp.BoolSize
 	return
 }
 
@@ -4735,8 +4753,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4822,6 +4840,9 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CheckedSize)
 	o = msgp.AppendString(o, z.DismissedHalt)
+	o = msgp.AppendUint64(o, z.RestoreID)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendBool(o, z.IsFirst)
 	return
 }
 
@@ -5080,6 +5101,30 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestoreID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFirst")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5135,7 +5180,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Pruned.Reply.Msgsize() + z.Pruned.Published.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt)
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 

@@ -51,6 +51,8 @@ type NextLogRequest struct {
 	MatchesReaders bool
 	// ShardCount is the number of shards in the cluster. After a halt, they get ShardPosition.LostLogNumber.
 	ShardCount int
+	// RestoreID, unless it is 0, is that of the caller's RestoreSteps.
+	RestoreID uint64
 }
 
 // Waiver names the nodes without which the operator lets the history of the log with LogNumber be checked.
@@ -80,6 +82,8 @@ type Progress struct {
 	HasUnmarkedEntries bool
 	// Frontier is logstore.Frontier.Hashes for Size.
 	Frontier []mtc.Hash
+	// IsSuperseded means that the step changed nothing, because another restore has taken over or the halt has ended.
+	IsSuperseded bool
 }
 
 // RestoreStep returns lost data to the current log. Its fields are applied in order, except that Resume is
@@ -114,6 +118,11 @@ type RestoreStep struct {
 	CheckedSize uint64
 	// DismissedHalt, if it is the reason of the halt and IsUnsignedClaim, ends that halt. The step then does nothing else.
 	DismissedHalt string
+	// RestoreID, unless it is 0, identifies one attempt to restore the log with LogNumber. Its first step has IsFirst, and
+	// ends all earlier attempts.
+	RestoreID uint64
+	LogNumber uint16
+	IsFirst   bool
 }
 
 // PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.

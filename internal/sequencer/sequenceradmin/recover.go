@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -217,7 +218,9 @@ func (s *Service) Recover(ctx context.Context, request *sequencerapi.RecoveryReq
 			results = append(results, "The claim is dismissed.")
 		case status.HaltReason != "":
 			result, err := s.closeHaltedLog(ctx, selected, status)
-			if err != nil {
+			if errors.Is(err, errSuperseded) {
+				return results, fmt.Errorf("stopped restoring log %d: %w; check the status before you repeat the command", status.LogNumber, err)
+			} else if err != nil {
 				return results, fmt.Errorf("log %d is not closed; repeat the command, and name a node whose data is unusable with --without: %w", status.LogNumber, err)
 			}
 			results, waitCount = append(results, result), 0
@@ -246,7 +249,7 @@ func (s *Service) closeHaltedLog(ctx context.Context, selected *sources, status 
 	if err := s.checkLogLimit(status.LogNumber); err != nil {
 		return "", err
 	}
-	r := &restore{Service: s, sources: selected}
+	r := &restore{Service: s, sources: selected, id: rand.Uint64() | 1<<63, logNumber: status.LogNumber}
 	if err := r.commit(&sequencerapi.RestoreStep{}); err != nil {
 		return "", err
 	}

@@ -30,12 +30,17 @@ const (
 	concurrentBundles = 32
 )
 
+var errSuperseded = errors.New("another `mtca admin recover` has taken over, or the halt has ended")
+
 // restore returns to a halted sequencer what the sources store of its current log, and closes that log. Every step is
 // committed, so the next attempt continues an interrupted one.
 type restore struct {
 	*Service
 	*sources
-	progress *sequencerapi.Progress
+	// id keeps the steps of an overlapping restore from mixing with these; see sequencerapi.RestoreStep.
+	id        uint64
+	logNumber uint16
+	progress  *sequencerapi.Progress
 
 	mirror        mirrorCheckpoint  // the largest
 	trees         []*logclient.Tree // of the mirrors that have it
@@ -60,7 +65,7 @@ type mirrorCheckpoint struct {
 // closeLog takes the entries from a mirror or else a reader, and the batch records, landmarks and revocations from the readers.
 // It gives up what conflicts with the sequencer's sealed entries. Any other error leaves the sequencer halted.
 func (r *restore) closeLog(ctx context.Context) error {
-	closing := &sequencerapi.NextLogRequest{LogNumber: r.progress.LogNumber, Abandon: true, IsSalvaged: true, ShardCount: r.GetShardCount()}
+	closing := &sequencerapi.NextLogRequest{LogNumber: r.progress.LogNumber, Abandon: true, IsSalvaged: true, ShardCount: r.GetShardCount(), RestoreID: r.id}
 	err := runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents)
 	if err == nil {
 		closing.SignedSize, err = r.findSignedSize()
@@ -91,10 +96,14 @@ func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 
 // commit returns errForked for a step that does not fit the log.
 func (r *restore) commit(step *sequencerapi.RestoreStep) error {
+	step.RestoreID, step.LogNumber, step.IsFirst = r.id, r.logNumber, r.progress == nil
 	progress, err := sequencerapi.Restore.Call(r.Sequencer, step, callTimeout)
-	if err == nil {
+	switch {
+	case err == nil && progress.IsSuperseded:
+		return errSuperseded
+	case err == nil:
 		r.progress = progress
-	} else if errors.Is(err, rpc.ErrRejected) {
+	case errors.Is(err, rpc.ErrRejected):
 		return fmt.Errorf("%w: %w", errForked, err)
 	}
 	return err

@@ -76,6 +76,9 @@ func (m *Machine) ReadTargets(database pebble.Reader) (targets []logstore.Target
 	return loaded.listTargets(), loaded.getEndSerial(), nil
 }
 
+// ListTargets returns what the log store must contain for the applied state.
+func (m *Machine) ListTargets() []logstore.Target { return m.listTargets() }
+
 // ApplyOverride records that committed commands may have been lost.
 func (m *Machine) ApplyOverride(batch *pebble.Batch) error {
 	m.OverriddenSerial, m.CheckedHistoryID = m.getEndSerial(), 0

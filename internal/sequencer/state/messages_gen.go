@@ -1644,8 +1644,8 @@ func (z stream) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1684,6 +1684,7 @@ func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasDeferredEvents)
 	o = msgp.AppendUint64(o, uint64(z.OverriddenSerial))
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
+	o = msgp.AppendUint64(o, z.RestoreID)
 	return
 }
 
@@ -1871,6 +1872,14 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestoreID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1885,10 +1894,10 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *summary) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

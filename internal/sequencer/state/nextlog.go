@@ -21,6 +21,8 @@ func (m *Machine) hasLostLandmarks() bool { return m.published[len(m.published)-
 // applyNextLog closes the current log (draft-ietf-plants-merkle-tree-certs-09, Section 12.2.1).
 func (m *Machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) (any, error) {
 	switch current := m.getLogNumber(); {
+	case request.RestoreID != 0 && request.RestoreID != m.RestoreID && request.LogNumber == current:
+		return newRejection(rpc.ErrRejected, "another `mtca admin recover` has taken over the restore of log %d", current), nil
 	case request.LogNumber < current:
 		return nil, nil
 	case request.LogNumber > current:

@@ -130,6 +130,8 @@ type summary struct {
 	OverriddenSerial mtc.Serial
 	// CheckedHistoryID is the last history of the Raft group that has passed its history check, or 0 after a halt or an override.
 	CheckedHistoryID uint64
+	// RestoreID is that of the last sequencerapi.RestoreStep with IsFirst.
+	RestoreID uint64
 }
 
 // Log contains the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except

@@ -17,6 +17,12 @@ type restorer struct{ *Machine }
 // applyRestore trusts the caller to have verified entries against a checkpoint of the CA. It checks
 // everything else against those entries.
 func (m restorer) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreStep, now int64) (any, error) {
+	if step.RestoreID != 0 {
+		if m.HaltReason == "" || step.LogNumber != m.getLogNumber() || !step.IsFirst && step.RestoreID != m.RestoreID {
+			return &sequencerapi.Progress{LogNumber: m.getLogNumber(), IsSuperseded: true}, nil
+		}
+		m.RestoreID = step.RestoreID
+	}
 	if m.HaltReason == "" && !step.Resume {
 		return newRejection(rpc.ErrRejected, "the sequencer has not halted, so there is nothing to restore"), nil
 	}
