@@ -1,15 +1,21 @@
 package config
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
+	"path/filepath"
 	"reflect"
 	"slices"
 )
 
+// CertificateMatcher reports whether the certificate_file editedPath of a mirror has the CA that mtca init writes to generatedName.
+type CertificateMatcher func(editedPath, generatedName string) (bool, error)
+
 // MergeNodeFile returns the node file at path with the values in which next differs from previous. Every other value
 // stays as the operator has edited it: a reset data_dir, for example, would start the node on an empty disk.
-func MergeNodeFile(path string, previous, next *Node) (*Node, error) {
+func MergeNodeFile(path string, previous, next *Node, isCertificateOf CertificateMatcher) (*Node, error) {
 	edited, err := readNodeFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return next, nil
@@ -17,6 +23,11 @@ func MergeNodeFile(path string, previous, next *Node) (*Node, error) {
 		return nil, err
 	}
 	applyDifferences(reflect.ValueOf(edited), reflect.ValueOf(previous), reflect.ValueOf(next))
+	if edited.Mirror != nil && next != nil && next.Mirror != nil && previous.Mirror != nil {
+		if edited.Mirror.CAs, err = mergeMirroredCAs(edited.Mirror.CAs, previous.Mirror.CAs, next.Mirror.CAs, isCertificateOf); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
 	return edited, edited.Check()
 }
 
@@ -30,9 +41,8 @@ func applyDifferences(target, previous, next reflect.Value) {
 		for index := range target.NumField() {
 			applyDifferences(target.Field(index), previous.Field(index), next.Field(index))
 		}
-	case target.Type() == reflect.TypeFor[[]MirroredCA]():
-		target.Set(reflect.ValueOf(mergeMirroredCAs(target.Interface().([]MirroredCA), previous.Interface().([]MirroredCA), next.Interface().([]MirroredCA))))
-	case kind == reflect.Map && !target.IsNil() && next.Len() > 0:
+	case target.Type() == reflect.TypeFor[[]MirroredCA](): // mergeMirroredCAs follows.
+	case kind == reflect.Map && !target.IsNil():
 		for _, key := range slices.Concat(previous.MapKeys(), next.MapKeys()) {
 			before, after := previous.MapIndex(key), next.MapIndex(key)
 			// An added key keeps the operator's value. The zero Value deletes a key.
@@ -49,22 +59,33 @@ func applyDifferences(target, previous, next reflect.Value) {
 	}
 }
 
-// mergeMirroredCAs matches entries by their certificate, or the first by its position. It keeps those that the operator has added.
-func mergeMirroredCAs(edited, previous, next []MirroredCA) []MirroredCA {
-	for nextIndex, ca := range next {
-		findEntry := func(cas []MirroredCA) int {
-			index := slices.IndexFunc(cas, func(other MirroredCA) bool { return other.CertificateFile == ca.CertificateFile })
-			if index < 0 && nextIndex == 0 && len(cas) > 0 {
-				return 0
-			}
-			return index
+// mergeMirroredCAs keeps the entries that the operator has added, and does not restore those that the operator has removed.
+func mergeMirroredCAs(edited, previous, next []MirroredCA, isCertificateOf CertificateMatcher) ([]MirroredCA, error) {
+	for _, ca := range next {
+		hasFileName := func(other MirroredCA) bool { return filepath.Clean(other.CertificateFile) == ca.CertificateFile }
+		previousIndex, editedIndex := slices.IndexFunc(previous, hasFileName), slices.IndexFunc(edited, hasFileName)
+		if previousIndex >= 0 && reflect.DeepEqual(previous[previousIndex], ca) {
+			continue
 		}
-		switch editedIndex, previousIndex := findEntry(edited), findEntry(previous); {
-		case editedIndex < 0:
-			edited = append(edited, ca)
-		case previousIndex >= 0:
+		var readErr error
+		if editedIndex < 0 || previousIndex < 0 { // Only the name of an entry that mtca init has written identifies its CA.
+			editedIndex = slices.IndexFunc(edited, func(other MirroredCA) bool {
+				isMatch, err := isCertificateOf(other.CertificateFile, ca.CertificateFile)
+				readErr = cmp.Or(readErr, err)
+				return isMatch
+			})
+		}
+		switch {
+		case editedIndex >= 0 && previousIndex >= 0:
 			applyDifferences(reflect.ValueOf(&edited[editedIndex]).Elem(), reflect.ValueOf(previous[previousIndex]), reflect.ValueOf(ca))
+		case editedIndex >= 0:
+		case previousIndex >= 0 && readErr != nil:
+			return nil, fmt.Errorf("mirror.cas has no entry for %s, and another entry may be that CA's: %w", ca.CertificateFile, readErr)
+		case previousIndex < 0 && slices.ContainsFunc(edited, hasFileName):
+			return nil, fmt.Errorf("mirror.cas has an entry with certificate_file = %q for another CA; rename that file", ca.CertificateFile)
+		case previousIndex < 0:
+			edited = append(edited, ca)
 		}
 	}
-	return edited
+	return edited, nil
 }

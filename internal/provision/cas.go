@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -119,31 +120,44 @@ func (p *provisioner) updateCA(ca, before config.ListedCA) error {
 	return err
 }
 
-// updateSequencerTrust gives the trust file of a sequencer replica the current CAs, and keeps its mirrors.
-func (p *provisioner) updateSequencerTrust(member config.Member) error {
-	path := filepath.Join(member.Name, TrustFile)
-	trust, err := verify.LoadTrust(p.getPath(path))
-	if errors.Is(err, fs.ErrNotExist) { // The operator has moved the directory to its machine.
-		return p.addTrust(member.Name)
-	} else if err != nil {
-		return err
-	}
-	trust.CACertificate, trust.FurtherCAs = p.trust.CACertificate, p.trust.FurtherCAs
-	text, err := trust.Marshal()
-	p.addPublic(path, text)
-	return err
-}
-
 // listMirroredCAs returns the CAs that the operator's mirrors accept. They keep serving the logs of a retired one.
 func listMirroredCAs(cluster *config.Cluster) []config.ListedCA {
 	return slices.DeleteFunc(cluster.ListCAs(), func(ca config.ListedCA) bool { return ca.State == config.CAReserve })
 }
 
 // addMirroredCertificates gives a mirror the certificates of the CAs that previous, which may be nil, does not mirror.
-func (p *provisioner) addMirroredCertificates(member config.Member, previous *config.Cluster) {
+func (p *provisioner) addMirroredCertificates(member config.Member, previous *config.Cluster) error {
 	for _, ca := range listMirroredCAs(p.cluster) {
-		if previous == nil || ca.Index > len(previous.FurtherCAs) || previous.GetCA(ca.Index).State == config.CAReserve {
-			p.addPublic(filepath.Join(member.Name, getCertificateFile(ca)), []byte(p.caCertificates[ca.Index]))
+		if previous != nil && ca.Index <= len(previous.FurtherCAs) && previous.GetCA(ca.Index).State != config.CAReserve {
+			continue
 		}
+		name := getCertificateFile(ca)
+		path := filepath.Join(member.Name, name)
+		if isMatch, err := p.newCertificateMatcher(member)(name, name); previous != nil && !isMatch && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s exists, and is not the certificate of CA %v; rename it, and its certificate_file in %s", p.getPath(path), ca.ID, NodeFile)
+		}
+		p.addPublic(path, []byte(p.caCertificates[ca.Index]))
+	}
+	return nil
+}
+
+// newCertificateMatcher compares the IDs and keys of CAs, for the mirror member.
+func (p *provisioner) newCertificateMatcher(member config.Member) config.CertificateMatcher {
+	return func(editedPath, generatedName string) (bool, error) {
+		if !filepath.IsAbs(editedPath) {
+			editedPath = p.getPath(filepath.Join(member.Name, editedPath))
+		}
+		edited, err := inputfile.Load(editedPath, verify.DecodeCACertificate)
+		if err != nil {
+			return false, err
+		}
+		index := slices.IndexFunc(p.cluster.ListCAs(), func(ca config.ListedCA) bool { return getCertificateFile(ca) == generatedName })
+		generated, err := verify.DecodeCACertificate([]byte(p.caCertificates[index]))
+		if err != nil {
+			return false, err
+		}
+		editedKey, editedErr := config.NewPublicKey(edited.PublicKey)
+		generatedKey, generatedErr := config.NewPublicKey(generated.PublicKey)
+		return edited.ID == generated.ID && editedKey == generatedKey, errors.Join(editedErr, generatedErr)
 	}
 }

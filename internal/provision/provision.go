@@ -58,6 +58,8 @@ type provisioner struct {
 	internalRoots  []byte         // PEM
 	internalRoot   *tlsRoot
 	publicRoot     *tlsRoot
+	// previousReplicas are the sequencer replicas of the previous cluster file.
+	previousReplicas []config.Member
 	// hasHadWALArchive is true if the previous cluster file had one.
 	hasHadWALArchive bool
 }
@@ -145,17 +147,20 @@ func (p *provisioner) addInternalRoot() (err error) {
 }
 
 // addNode adds every file of member's directory but its signing key and those that finish adds.
-func (p *provisioner) addNode(member config.Member) error {
+func (p *provisioner) addNode(member config.Member) (err error) {
 	p.addSecret(filepath.Join(member.Name, adminTokenFile), []byte(rand.Text()+"\n"))
 	if member.Role == config.RoleMirror {
-		p.addMirroredCertificates(member, nil)
+		err = p.addMirroredCertificates(member, nil)
 	} else {
 		p.addPublic(filepath.Join(member.Name, internalRootsFile), p.internalRoots)
-		if err := errors.Join(p.addTrust(member.Name), p.addInternalCertificate(member)); err != nil {
-			return err
+		if member.Role == config.RoleSequencer && len(p.previousReplicas) > 0 {
+			err = p.addSequencerTrust(member)
+		} else {
+			err = p.addTrust(member.Name)
 		}
+		err = errors.Join(err, p.addInternalCertificate(member))
 	}
-	if err := p.addPublicCertificate(member); err != nil {
+	if err := errors.Join(err, p.addPublicCertificate(member)); err != nil {
 		return err
 	}
 	return p.addNodeFile(member, describeNode(p.cluster, member))

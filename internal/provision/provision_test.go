@@ -214,7 +214,7 @@ func TestUpdateRemovesARetiredMirrorFromThePeers(t *testing.T) {
 		directory, changeTime := createCluster(t, loadExample(t)), time.Now().Add(time.Hour)
 		for _, expectedCount := range []int{5, 5, 4} {
 			testutil.Must(Update(loadCluster(changeTime), directory))
-			node := testutil.Must(config.MergeNodeFile(filepath.Join(directory, "mirror-2", NodeFile), nil, nil))
+			node := testutil.Must(config.MergeNodeFile(filepath.Join(directory, "mirror-2", NodeFile), nil, nil, nil))
 			if peers := node.Mirror.CAs[0].PeerURLs; len(peers) != expectedCount {
 				t.Errorf("%v after the change the peers are %q, expected %d", time.Since(changeTime), peers, expectedCount)
 			}

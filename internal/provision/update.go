@@ -24,7 +24,7 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 		return nil, err
 	}
 	previous := p.cluster
-	p.cluster = cluster
+	p.cluster, p.previousReplicas = cluster, previous.ListRole(config.RoleSequencer)
 	p.hasHadWALArchive = len(previous.WALArchives) > 0
 	inheritFixedValues(cluster, previous)
 	if err := cluster.PlaceDefaultWALArchive(previous); err != nil {
@@ -66,6 +66,10 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 	if err := errors.Join(cluster.Check(), p.updateTrust()); err != nil {
 		return nil, err
 	}
+	if count := cluster.CountOrderShards(); count < previous.CountOrderShards() && !cluster.Development {
+		return nil, fmt.Errorf("shards[%d].standby is true, expected false, because that shard may have orders and rate limit counts, "+
+			"and frontends treat an unresponsive standby as empty", count+1)
+	}
 	return p.finish()
 }
 
@@ -101,10 +105,12 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 		}
 	}
 	if member.Role == config.RoleMirror {
-		p.addMirroredCertificates(member, previous)
+		if err := p.addMirroredCertificates(member, previous); err != nil {
+			return err
+		}
 	}
 	if member.Role == config.RoleSequencer && !slices.Equal(listCAStates(p.cluster), listCAStates(previous)) {
-		if err := p.updateSequencerTrust(member); err != nil {
+		if err := p.addSequencerTrust(member); err != nil {
 			return err
 		}
 	}
@@ -118,7 +124,7 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 	if isUnchanged && !removeRetiredPeers(p.cluster, describeNode(p.cluster, member)) {
 		return nil // This keeps the operator's comments too.
 	}
-	merged, err := config.MergeNodeFile(p.getPath(filepath.Join(member.Name, NodeFile)), previousNode, node)
+	merged, err := config.MergeNodeFile(p.getPath(filepath.Join(member.Name, NodeFile)), previousNode, node, p.newCertificateMatcher(member))
 	if err != nil || isUnchanged && !removeRetiredPeers(p.cluster, merged) {
 		return err
 	}
