@@ -99,6 +99,19 @@ func TestCheckStorageFindsLostBatchFilesAfterACrash(t *testing.T) {
 	requireStorageCheck(t, cluster, name, false, "has no file with the unexpired record")
 }
 
+func TestCheckStorageFindsAnArchiveWithoutASnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards=1", ed25519Flag)
+	cluster.RunCommand("status", "--data-dir", cluster.Directory, "--wait", testcluster.Timeout.String()) // The archives are complete.
+	cluster.StopNodes(cluster.ListNames()...)
+	const name = "wal-archive-1"
+	requireStorageCheck(t, cluster, name, true, "No damage")
+	for _, prefix := range []string{"shard-1/blob", "shard-1/manifest"} {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.GetNode(name).DataDirectory, "wal-archive", prefix)))
+		requireStorageCheck(t, cluster, name, false, prefix+": it has no objects")
+	}
+}
+
 func addPrefix(prefix string, names []string) (prefixed []string) {
 	for _, name := range names {
 		prefixed = append(prefixed, prefix+name)

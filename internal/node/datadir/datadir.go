@@ -92,7 +92,8 @@ func Lock(path string, owner Owner, mayCreate bool) (io.Closer, error) {
 }
 
 // lockAndCheck creates the directory at path if need be, locks it until the result is closed, and checks that
-// it is empty or belongs to expected. If its stamp is corrupt, it calls handleCorruptOwner, unless that is nil, and checks again.
+// it is empty or belongs to expected. If its stamp is corrupt, it repairs it, or calls handleCorruptOwner and checks again. With a nil
+// handleCorruptOwner it does neither.
 func lockAndCheck(path string, expected Owner, handleCorruptOwner func(cause error) error) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data_dir: %w", err)
@@ -101,10 +102,10 @@ func lockAndCheck(path string, expected Owner, handleCorruptOwner func(cause err
 	if err != nil {
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
-	err = checkOwner(path, expected)
+	err = checkOwner(path, expected, handleCorruptOwner != nil)
 	if errors.Is(err, errOwnerCorrupt) && handleCorruptOwner != nil {
 		if err = handleCorruptOwner(err); err == nil {
-			err = checkOwner(path, expected)
+			err = checkOwner(path, expected, true)
 		}
 	}
 	if err != nil {

@@ -59,8 +59,8 @@ func (o Owner) marshalStamp() ([]byte, error) {
 	return append(stamp, '\n'), err
 }
 
-// checkOwner leaves the version of the stamp unchanged, so that checking a backup does not migrate it.
-func checkOwner(path string, expected Owner) error {
+// checkOwner leaves the version of the stamp unchanged, so that checking a backup does not migrate it. Unless mayRepair, it rewrites no stamp.
+func checkOwner(path string, expected Owner, mayRepair bool) error {
 	text, err := os.ReadFile(filepath.Join(path, ownerFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -78,6 +78,9 @@ func checkOwner(path string, expected Owner) error {
 			return err
 		}
 		if differsInOneBit(text, stamp) || parseErr == nil && actual != accepted && actual.Version == accepted.Version && actual.Checksum == accepted.Checksum {
+			if !mayRepair {
+				return fmt.Errorf("%w; the node repairs it at its start", errOwnerCorrupt)
+			}
 			return writeOwner(path, accepted) // A crash leaves the corrupt or the repaired stamp, and the next start accepts both.
 		}
 	}

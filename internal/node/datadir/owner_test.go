@@ -15,11 +15,11 @@ import (
 func TestOwnerStampSurvivesFlippedBit(t *testing.T) {
 	directory := t.TempDir()
 	own := NewOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, "key")
-	if err := checkOwner(directory, own); err != nil {
+	if err := checkOwner(directory, own, true); err != nil {
 		t.Fatal(err)
 	}
 	// The two names differ in one bit.
-	if checkOwner(directory, NewOwner(&config.Node{Name: "shard-1-3", Role: config.RoleShard}, "key")) == nil {
+	if checkOwner(directory, NewOwner(&config.Node{Name: "shard-1-3", Role: config.RoleShard}, "key"), true) == nil {
 		t.Fatal("shard-1-3 accepted the directory of shard-1-2")
 	}
 	path := filepath.Join(directory, ownerFileName)
@@ -33,7 +33,7 @@ func TestOwnerStampSurvivesFlippedBit(t *testing.T) {
 		if err := os.WriteFile(path, corrupt, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if err := checkOwner(directory, own); err != nil {
+		if err := checkOwner(directory, own, true); err != nil {
 			t.Fatalf("%q: %v", corrupt, err)
 		}
 		if repaired, err := os.ReadFile(path); !bytes.Equal(repaired, stamp) {
@@ -60,7 +60,7 @@ func TestDataWithCorruptOwnerStampIsSetAside(t *testing.T) {
 		}
 		lock.Close()
 		kept, err := os.ReadFile(filepath.Join(directory, "raft.superseded-1"))
-		if err := errors.Join(err, checkOwner(directory, own)); err != nil || string(kept) != "data" {
+		if err := errors.Join(err, checkOwner(directory, own, true)); err != nil || string(kept) != "data" {
 			t.Errorf("%q: the renamed file contains %q, with error %v", stamp, kept, err)
 		}
 	}
@@ -70,7 +70,7 @@ func TestOwnerStampWithOwnChecksumIsRepaired(t *testing.T) {
 	directory, own := t.TempDir(), NewOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, "key")
 	corrupt := own
 	corrupt.Name = "shard-1-1" // It differs in two bits.
-	if err := errors.Join(checkOwner(directory, corrupt), checkOwner(directory, own)); err != nil {
+	if err := errors.Join(checkOwner(directory, corrupt, true), checkOwner(directory, own, true)); err != nil {
 		t.Fatal(err)
 	}
 	if stamp, err := os.ReadFile(filepath.Join(directory, ownerFileName)); !bytes.Contains(stamp, []byte(own.Name)) {
@@ -84,7 +84,7 @@ func TestOwnerStampOfAnEarlierFormatIsMigrated(t *testing.T) {
 	earlier := testutil.Must(own.withVersion(1).marshalStamp())
 	corrupt := bytes.Clone(earlier)
 	corrupt[0] ^= 1
-	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, corrupt, 0o644), checkOwner(directory, own)))
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, corrupt, 0o644), checkOwner(directory, own, true)))
 	if stamp := testutil.Must(os.ReadFile(path)); !bytes.Equal(stamp, earlier) {
 		t.Fatalf("the stamp is %q after a check, expected %q", stamp, earlier)
 	}
@@ -93,7 +93,20 @@ func TestOwnerStampOfAnEarlierFormatIsMigrated(t *testing.T) {
 		t.Fatalf("the stamp is %q after the migration, expected version 3", stamp)
 	}
 	testutil.RequireNoError(t, writeOwner(directory, own.withVersion(4)))
-	if err := checkOwner(directory, own); err == nil || !strings.Contains(err.Error(), "has format version 4") {
+	if err := checkOwner(directory, own, true); err == nil || !strings.Contains(err.Error(), "has format version 4") {
 		t.Errorf("checkOwner returned %v, expected a rejection of version 4", err)
+	}
+}
+
+func TestOfflineLockReportsAFlippedBitAndWritesNothing(t *testing.T) {
+	directory, own := t.TempDir(), NewOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, "key")
+	path, corrupt := filepath.Join(directory, ownerFileName), testutil.Must(own.marshalStamp())
+	corrupt[len(corrupt)-8] ^= 1
+	testutil.RequireNoError(t, os.WriteFile(path, corrupt, 0o644))
+	if _, err := Lock(directory, own, false); !errors.Is(err, errOwnerCorrupt) {
+		t.Errorf("the error is %v, expected %v", err, errOwnerCorrupt)
+	}
+	if stamp := testutil.Must(os.ReadFile(path)); !bytes.Equal(stamp, corrupt) {
+		t.Errorf("the stamp is %q, expected the unchanged %q", stamp, corrupt)
 	}
 }

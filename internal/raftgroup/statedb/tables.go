@@ -20,12 +20,13 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 )
 
-// Check verifies the manifest and every table of a state database, and then calls inspect.
+// Check verifies the manifest and every table of a state database, and then calls inspect. It writes nothing, so the file system
+// may be read-only. The caller must keep other processes from the database.
 func Check(fs vfs.FS, config Config, path string, inspect func(*DB) error) error {
 	if err := checkManifest(fs, path); err != nil {
 		return err
 	}
-	fence := NewFence(fs, func(error) {})
+	fence := NewFence(unlockedFS{fs}, func(error) {})
 	options := makePebbleOptions(config, fence)
 	options.ReadOnly = true
 	db, err := pebble.Open(path, options)
@@ -41,6 +42,12 @@ func Check(fs vfs.FS, config Config, path string, inspect func(*DB) error) error
 	}
 	return cmp.Or(fence.GetError(), errors.Join(err, db.Close()))
 }
+
+// unlockedFS omits Pebble's lock file, which even a read-only database opens for writing.
+type unlockedFS struct{ vfs.FS }
+
+// Lock implements vfs.FS.
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // checkManifest reads every record of a database's manifest. Pebble takes the first corrupt one for its end.
 func checkManifest(fs vfs.FS, path string) error {

@@ -4,10 +4,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -32,4 +34,19 @@ func TestEveryBlockOfATableWithTwoVersionsOfAKeyIsVerified(t *testing.T) {
 			t.Errorf("a flipped bit at offset %d of %d is not detected", offset, len(data))
 		}
 	}
+}
+
+func TestCheckWritesNothing(t *testing.T) {
+	directory, settings := t.TempDir(), Config{Logger: slog.New(slog.DiscardHandler)}
+	db := testutil.Must(Open(settings, NewFence(vfs.Default, func(error) {}), directory, true))
+	testutil.RequireNoError(t, db.Pebble.Set([]byte("key"), []byte("value"), pebble.NoSync))
+	testutil.RequireNoError(t, db.Flush())
+	testutil.RequireNoError(t, db.Close())
+	readOnlyFS := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+			return syscall.EROFS
+		}
+		return nil
+	}))
+	testutil.RequireNoError(t, Check(readOnlyFS, settings, directory, func(*DB) error { return nil }))
 }
