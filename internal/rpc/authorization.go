@@ -68,7 +68,7 @@ func (c *Client) CloseUnauthorized() {
 	c.mutex.Lock()
 	current := c.session
 	c.mutex.Unlock()
-	if chain := current.serverChain.Load(); chain != nil {
+	if chain := current.serverChain.Load(); chain != nil && current.ctx.Err() == nil { // A rejection counts as the sight of a running node.
 		if err := c.hooks.Authorize(*chain); err != nil {
 			current.cancel(err)
 		}

@@ -205,6 +205,30 @@ func TestStreamEndsWhenEitherSideLosesItsAuthority(t *testing.T) {
 	}
 }
 
+func TestEndedConnectionIsNotAuthorizedAgain(t *testing.T) {
+	config, mux := newTLSConfig(t, RoleFrontend), NewMux()
+	echo.Handle(mux, func(request *acme.Identifier, reply func(*acme.Identifier, error)) { reply(request, nil) })
+	server, listener := NewServer(mux, config), listen(t)
+	go func() { _ = server.Serve(listener) }()
+	var authorizationCount atomic.Int64
+	client := NewDialer(config.Clone).DialPeer(listener.Addr().String(), PeerHooks{Authorize: func([]*x509.Certificate) error {
+		authorizationCount.Add(1)
+		return nil
+	}})
+	defer client.Close()
+	if err := callEcho(client, "connected", testTimeout); err != nil {
+		t.Fatal(err)
+	}
+	server.Close()
+	if err := callEcho(client, "stopped", testTimeout); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("error = %v, expected ErrUnavailable", err)
+	}
+	previousCount := authorizationCount.Load()
+	if client.CloseUnauthorized(); authorizationCount.Load() != previousCount {
+		t.Error("the certificate of a stopped server was authorized again")
+	}
+}
+
 func TestGroupCallerFollowsTheLeader(t *testing.T) {
 	loop := eventloop.New()
 	defer loop.Stop()
