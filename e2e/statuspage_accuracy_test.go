@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -17,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
@@ -196,4 +198,64 @@ func checkNarrowLabels(t *testing.T, tab browserTab) {
 	waitForCondition(t, "the labels are measured", func() bool { return tab.evaluateScript("document.body.dataset.clipped") != "undefined" })
 	checkEqual(t, "clipped labels", tab.evaluateScript("document.body.dataset.clipped"), "[]")
 	checkEqual(t, "overflow", tab.evaluateScript("document.documentElement.scrollWidth - document.documentElement.clientWidth"), "0")
+}
+
+func TestStatusPageAttributesNothingToTheWrongCA(t *testing.T) {
+	t.Parallel()
+	chromium, k := testutil.RequireProgram(t, "chromium"), startKeyChange(t)
+	k.RetryRequests = true
+	first := k.obtainFrom(oldCAID, k.NewSubscriber(t), "first.test")
+	tab := openBrowserTab(t, chromium, k.StatusPageURL)
+
+	t.Log("The issuer of a foreign certificate is its own.")
+	foreignCA := testlog.NewCA(t, mtc.SchemeEd25519Padded)
+	log := foreignCA.NewLog(1)
+	log.Append(foreignCA.NewEntry("foreign.test", time.Now()))
+	formatIssuer := func(id string) []byte { return mtc.MarshalIssuerName(testutil.Must(mtc.ParseTrustAnchorID(id))) }
+	der := bytes.Replace(log.BuildCertificate(0, mtc.Subtree{End: 1}, foreignCA.SelectSigners(0, 1, 2)), formatIssuer(oldCAID), formatIssuer("32473.9"), 1)
+	tab.lookUp(string(pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: der})), "Unknown", "foreign.test", "Issuer CA 32473.9")
+
+	t.Log("With two CAs, a serial number needs a selected CA.")
+	k.addReserves("")
+	reloadNodes(t, k.Cluster, k.activateSecondCA()...)
+	k.waitUntilSecondCACanIssue()
+	tab.lookUp(formatSerial(first), "select the issuer")
+	tab.lookUp(string(first.PEM), "Valid", "Issuer CA "+oldCAID)
+	tab.waitForText("#identity a", oldCAID, newCAID)
+	testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(k.StatusPageURL+"?ca="+oldCAID)))
+	tab.lookUp(formatSerial(first), "Valid", "first.test", "serial number of CA "+oldCAID)
+}
+
+func TestStatusPageSendsNoKeyAndShowsWhatIsUnknown(t *testing.T) {
+	t.Parallel()
+	chromium := testutil.RequireProgram(t, "chromium")
+	cluster := testcluster.Start(t, "--shards=1", ed25519Flag)
+	cluster.RetryRequests = true
+	issued := obtainCertificate(t, cluster.NewSubscriber(t), "site.test")
+	tab := openBrowserTab(t, chromium, cluster.StatusPageURL)
+
+	t.Log("A key without its PEM lines stays in the browser.")
+	tab.evaluateScript(`(send => window.fetch = (url, options) => (window.sentText = (window.sentText ?? "") + (options?.body ?? ""), send(url, options)))(fetch)`)
+	keyText := base64.StdEncoding.EncodeToString(testutil.Must(x509.MarshalPKCS8PrivateKey(issued.Key)))
+	tab.lookUp(string(issued.PEM)+keyText, "Valid")
+	tab.lookUp(string(issued.PEM[:200])+keyText, "was not sent")
+	tab.lookUp(keyText[:44], "was not sent")
+	if sent := tab.evaluateScript("sentText"); strings.Contains(sent, keyText[:44]) || !strings.Contains(sent, "BEGIN CERTIFICATE") {
+		t.Errorf("the page has sent %q, expected only the certificate", sent)
+	}
+
+	t.Log("A new leader does not know the sizes of the mirrors that do not respond.")
+	cluster.RunCommand("admin", "incident", "create", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--name", "drill", "--method", "dns-01")
+	tab.waitForText("#incidents", "Incident drill")
+	mirrors, leader := []string{"mirror-1", "mirror-2", "mirror-3"}, cluster.WaitForLeader("sequencer")
+	cluster.SignalNodes(syscall.SIGSTOP, mirrors...)
+	defer cluster.SignalNodes(syscall.SIGCONT, mirrors...)
+	cluster.KillNodes(leader)
+	tab.waitForText("#mirrors tr:first-child", "unknown unknown")
+
+	t.Log("Without a leader, the incidents stay, and a new page says that they are unknown.")
+	cluster.KillNodes(slices.DeleteFunc(cluster.ListNames(config.RoleSequencer), func(name string) bool { return name == leader })...)
+	tab.waitForText("#incident-error:not([hidden]), #incidents:not([hidden])", "may be outdated", "Incident drill")
+	testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(cluster.StatusPageURL)))
+	tab.waitForText("#incident-error:not([hidden])", "Whether there are incidents is unknown")
 }

@@ -26,14 +26,16 @@ func (n *node) registerStatusPage(mux *http.ServeMux) {
 
 // listStatusPageCAs starts with the node's own CA, if that is active.
 func (n *node) listStatusPageCAs() (cas []statuspage.CA) {
-	sequencers := n.groups.GetSequencers().All
-	for _, ca := range n.live.Current().Cluster.ListActiveCAs() {
+	sequencers, cluster := n.groups.GetSequencers().All, n.live.Current().Cluster
+	for _, ca := range cluster.ListActiveCAs() {
 		policy, position := n.live.CurrentKeys().Policy.FindCA(ca.ID.TrustAnchorID), len(cas)
 		if ca.Index == n.config.Member.CAIndex {
 			position = 0
 		}
 		if policy != nil && ca.Index < len(sequencers) && sequencers[ca.Index] != nil { // A reload stores the configuration, the keys and the callers in turn.
-			cas = slices.Insert(cas, position, statuspage.CA{Policy: policy, Readers: n.network.GetCallers(ca.ListReaders()), Sequencer: sequencers[ca.Index]})
+			cas = slices.Insert(cas, position, statuspage.CA{
+				Policy: policy, Readers: n.network.GetCallers(ca.ListReaders()), Sequencer: sequencers[ca.Index], HasOtherCAs: len(cluster.FurtherCAs) > 0,
+			})
 		}
 	}
 	return cas

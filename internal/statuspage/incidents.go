@@ -22,11 +22,11 @@ type incidentSample struct {
 	Revoked   int   `json:"revoked"`
 }
 
-// fetchIncidents returns none while the sequencer has no leader, which the page shows as a problem.
-func (ca *CA) fetchIncidents() (incidents []incident) {
+// fetchIncidents fails while the sequencer has no leader.
+func (ca *CA) fetchIncidents() (incidents []incident, _ error) {
 	list, err := sequencerapi.ListIncidentHistories.Call(ca.Sequencer, &rpc.Empty{}, nodeapi.StatusTimeout)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	for _, history := range list.Histories {
 		window := history.Window
@@ -41,5 +41,5 @@ func (ca *CA) fetchIncidents() (incidents []incident) {
 		}
 		incidents = append(incidents, added)
 	}
-	return incidents
+	return incidents, nil
 }

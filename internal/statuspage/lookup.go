@@ -17,7 +17,7 @@ import (
 // lookupResult is the document at /api/lookup.
 type lookupResult struct {
 	resultSummary
-	CAID   mtc.TrustAnchorID `json:"ca_id"`
+	CAID   mtc.TrustAnchorID `json:"ca_id,omitzero"` // zero unless the issuer is an active CA
 	Time   int64             `json:"time"`
 	Serial string            `json:"serial"` // hexadecimal, because JavaScript numbers have only 53 bits
 	Log    uint16            `json:"log"`
@@ -35,9 +35,22 @@ type resultSummary struct {
 
 const staleReaderDetail = "no reader could confirm with the sequencer that its data is current"
 
+func newLookupResult(q *query, now time.Time) *lookupResult {
+	return &lookupResult{Time: now.Unix(), Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
+}
+
+// describeForeignCertificate returns only what the certificate claims. Its CA may be foreign, retired, or missing from an outdated cluster file.
+func describeForeignCertificate(q *query, now time.Time) *lookupResult {
+	result := newLookupResult(q, now)
+	result.resultSummary = resultSummary{"unknown", "the certificate was not verified: its issuer is not an active CA in this node's cluster file"}
+	result.Entry, _ = inspect.DescribeEntry(q.certificate.Entry) // The page omits the fields that are malformed.
+	return result
+}
+
 // lookUp returns an error only if the readers do not respond, or if their response does not verify.
 func (ca *CA) lookUp(q *query, now time.Time) (*lookupResult, error) {
-	result := &lookupResult{CAID: ca.Policy.CA().ID, Time: now.Unix(), Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
+	result := newLookupResult(q, now)
+	result.CAID = ca.Policy.CA().ID
 	report, err := ca.fetchReport(q.serial)
 	switch {
 	case err != nil:
@@ -55,6 +68,9 @@ func (ca *CA) lookUp(q *query, now time.Time) (*lookupResult, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the reader's response for %s does not verify: %w", q.serial.Describe(), err)
+	}
+	if q.certificate == nil && ca.HasOtherCAs {
+		result.Detail += fmt.Sprintf("; this is the serial number of CA %v, and each CA has its own", result.CAID)
 	}
 	return result, nil
 }

@@ -29,7 +29,9 @@ type overview struct {
 	// Landmarks is empty if LandmarkError is not.
 	Landmarks     []landmark `json:"landmarks"`
 	LandmarkError string     `json:"landmark_error"`
+	// Incidents is empty if IncidentError is not.
 	Incidents     []incident `json:"incidents"`
+	IncidentError string     `json:"incident_error"`
 }
 
 type problem struct {
@@ -64,7 +66,12 @@ func (s *server) collectOverview(ca *CA) *overview {
 	var calls sync.WaitGroup
 	calls.Go(func() { result.Nodes = s.CollectStatuses() })
 	calls.Go(func() { result.Issuance = s.collectIssuance(now) })
-	calls.Go(func() { result.Incidents = ca.fetchIncidents() })
+	calls.Go(func() {
+		var err error
+		if result.Incidents, err = ca.fetchIncidents(); err != nil {
+			result.IncidentError = err.Error()
+		}
+	})
 	calls.Go(func() {
 		var err error
 		if result.Landmarks, err = ca.fetchLandmarks(); err != nil {

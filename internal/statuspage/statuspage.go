@@ -53,6 +53,8 @@ type CA struct {
 	Policy    *verify.Policy // of this CA alone
 	Readers   []rpc.Caller
 	Sequencer rpc.Caller // for the leader
+	// HasOtherCAs means that the cluster file lists further CAs, so that a serial number alone may be another's.
+	HasOtherCAs bool
 }
 
 // findCA returns the CA with the ID in text, or the default one for an empty text.
@@ -65,17 +67,25 @@ func (s *server) findCA(text string) (*CA, error) {
 	return nil, fmt.Errorf("CA %.64q is not active", text)
 }
 
-// selectIssuer returns the issuer of a pasted certificate if that is an active CA, and otherwise shown.
-func (s *server) selectIssuer(q *query, shown *CA) *CA {
+// selectIssuer returns the CA that q belongs to, or nil for a certificate whose issuer is no active CA. selectedID is that of the page's URL.
+func (s *server) selectIssuer(q *query, selectedID string) (*CA, error) {
+	cas := s.ListCAs()
 	if q.certificate == nil {
-		return shown
+		if selectedID == "" && len(cas) > 1 {
+			return nil, errors.New("each CA of this cluster has its own serial numbers; select the issuer in the heading, or paste the certificate")
+		}
+		return s.findCA(selectedID)
 	}
-	for _, ca := range s.ListCAs() {
-		if entry, err := mtc.ParseEntry(q.certificate.Entry); err == nil && bytes.Equal(entry.Issuer, mtc.MarshalIssuerName(ca.Policy.CA().ID)) {
-			return &ca
+	entry, err := mtc.ParseEntry(q.certificate.Entry)
+	if err != nil {
+		return nil, fmt.Errorf("not a Merkle Tree Certificate: %w", err)
+	}
+	for _, ca := range cas {
+		if bytes.Equal(entry.Issuer, mtc.MarshalIssuerName(ca.Policy.CA().ID)) {
+			return &ca, nil
 		}
 	}
-	return shown
+	return nil, nil
 }
 
 type server struct {
@@ -138,12 +148,16 @@ func (s *server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	ca, err := s.findCA(request.URL.Query().Get("ca"))
+	ca, err := s.selectIssuer(parsed, request.URL.Query().Get("ca"))
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusNotFound)
+		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	result, err := s.selectIssuer(parsed, ca).lookUp(parsed, s.Loop.Now())
+	if ca == nil {
+		writeJSON(writer, describeForeignCertificate(parsed, s.Loop.Now()))
+		return
+	}
+	result, err := ca.lookUp(parsed, s.Loop.Now())
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -20,7 +20,13 @@ function listPlottedSamples({ window_start: windowStart, samples }) {
   return [{ time: Math.min(windowStart, samples[0].time - 1), replaced: 0 }, ...samples];
 }
 
-export function showIncidents({ incidents, time }) {
+// The incidents of the last overview for which the sequencer had a leader.
+let incidents = [];
+
+export function showIncidents({ incidents: reported, incident_error: incidentError, time }) {
+  if (!incidentError) incidents = reported;
+  const note = incidents.length > 0 ? "The incidents below may be outdated" : "Whether there are incidents is unknown";
+  updateChildren(Object.assign(document.getElementById("incident-error"), { hidden: !incidentError }), `${note}: no leader of the sequencer answers.`);
   const container = document.getElementById("incidents");
   container.hidden = incidents.length === 0;
   while (container.children.length > incidents.length) container.lastChild.remove();

@@ -7,6 +7,8 @@ import { drawProof } from "./proof.js";
 const severities = { valid: "good", expired: "warning", unknown: "warning", revoked: "bad", invalid: "bad" };
 // Above the longest serial number as openssl prints it, and below the shortest private key in PKCS #8 or hexadecimal.
 const maxSerialLength = 60;
+// At least 32 bytes in base64, as in a JSON Web Key.
+const rawKeyPattern = /[\w+/-]{43}/;
 const [form, query, output] = ["lookup", "query", "result"].map((id) => document.getElementById(id));
 
 function createSummary(severity, state, detail) {
@@ -14,8 +16,9 @@ function createSummary(severity, state, detail) {
 }
 
 function createFields({ ca_id: caID, serial, log, index, entry = {} }) {
+  const issuerID = caID ?? entry.issuer;
   const fields = [
-    ["Names", entry.names?.join(", ")], ["Serial number", serial], ["Issuer", `CA ${caID}`],
+    ["Names", entry.names?.join(", ")], ["Serial number", serial], ["Issuer", issuerID && `CA ${issuerID}`],
     ["Position", `log ${log}, index ${formatCount(index)}`],
     ["Not before", entry.not_before], ["Not after", entry.not_after], ["Key", entry.key_algorithm],
   ];
@@ -63,12 +66,16 @@ function showResult(result) {
   drawProofs();
 }
 
-// Throws unless text can be a certificate or a serial number, so that a private key does not leave the browser.
-function checkQuery(text) {
+// Returns the PEM certificates of text, or text if it can be a serial number, so that a private key does not leave the browser.
+function extractQuery(text) {
   if (/PRIVATE\s+KEY/i.test(text)) throw new Error("the input contains a private key, so it was not sent; paste only the certificate");
-  if (!text.includes("-----BEGIN") && text.trim().replace(/\s+/g, " ").length > maxSerialLength) {
-    throw new Error("the input is too long for a serial number and has no PEM BEGIN line, so it was not sent");
+  const blocks = text.match(/-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----/g) ?? [];
+  if (blocks.length < text.split("-----BEGIN CERTIFICATE-----").length - 1) throw new Error("a PEM certificate is truncated, so the input was not sent");
+  if (blocks.length > 0) return blocks.join("\n");
+  if (text.trim().replace(/\s+/g, " ").length > maxSerialLength || rawKeyPattern.test(text)) {
+    throw new Error("the input is too long for a serial number and has no PEM certificate, so it was not sent");
   }
+  return text;
 }
 
 // Counts the changes of the input and the submissions. Only the answer to the latest one is shown.
@@ -86,8 +93,7 @@ form.addEventListener("submit", async (event) => {
   form.ariaBusy = true;
   query.select(); // The next paste replaces this input.
   try {
-    checkQuery(query.value);
-    const result = await fetchJSON(`api/lookup${location.search}`, { method: "POST", body: query.value });
+    const result = await fetchJSON(`api/lookup${location.search}`, { method: "POST", body: extractQuery(query.value) });
     if (submitted === generation) showResult(result);
   } catch (error) {
     if (submitted === generation) output.replaceChildren(createSummary("bad", "error", error.message));

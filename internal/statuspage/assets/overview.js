@@ -48,12 +48,13 @@ function showFigures({ issuance, landmarks, landmark_error: landmarkError, time 
 }
 
 // The plots start just before the oldest certificate, so that a short burst is readable.
-function showPlots({ issuance, incidents, time }) {
+function showPlots(overview) {
+  const { issuance } = overview;
   const start = Math.min(issuance.findIndex((sample) => sample.rate > 0) - 1, issuance.length - minPlottedSampleCount);
   const samples = issuance.slice(Math.max(0, start));
   drawPlot(getElement("rate-plot"), samples, ["rate"], formatRate);
   drawPlot(getElement("latency-plot"), samples, ["p50", "p99"], formatLatency);
-  showIncidents({ incidents, time });
+  showIncidents(overview);
 }
 
 function showTable(id, rows, emptyText) {
@@ -65,10 +66,13 @@ function showTable(id, rows, emptyText) {
 function showMirrors(log, mirrors) {
   showTable("mirrors", mirrors.map((mirror) => {
     const lag = Math.max(0, log.sealed_size - mirror.cosigned_size);
+    // A new leader has the size 0 for each mirror until that responds.
+    const isSizeKnown = mirror.cosigned_size > 0 || log.sealed_size === 0;
     let badge = createBadge("good", "Current");
     if (mirror.excluded || mirror.error) badge = createBadge("bad", mirror.excluded ? "Excluded" : "Failing");
+    else if (!isSizeKnown) badge = createBadge("warning", "Unknown");
     else if (mirror.cosigned_size < log.certified_size) badge = createBadge("warning", "Behind");
-    return [mirror.id, badge, formatCount(mirror.cosigned_size), formatCount(lag)];
+    return [mirror.id, badge, ...[mirror.cosigned_size, lag].map((count) => isSizeKnown ? formatCount(count) : "unknown")];
   }), "Only a leader of the sequencer knows the state of the mirrors.");
 }
 
@@ -96,7 +100,7 @@ function showOverview(overview) {
   const mirrors = leader?.details.mirrors ?? [];
   showHealth(healthSeverities[overview.health], overview.health, overview.problems);
   updateChildren(getElement("identity"), `CA ${overview.ca_id} · seen from ${overview.node_name} at ${formatClock(overview.time)}`,
-    ...overview.active_cas.filter((id) => id !== overview.ca_id).flatMap((id) => [" · ", createElement("a", { href: `?ca=${id}` }, `CA ${id}`)]));
+    ...overview.active_cas.filter(() => overview.active_cas.length > 1).flatMap((id) => [" · ", createElement("a", { href: `?ca=${id}` }, `CA ${id}`)]));
   showFigures(overview, leader?.details);
   showPlots(overview);
   showMirrors(leader?.details, mirrors);
