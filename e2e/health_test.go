@@ -56,6 +56,25 @@ func waitForHealth(t *testing.T, cluster *testcluster.Cluster, state string, exi
 	})
 }
 
+func TestHealthFollowsTheSharesAndRetirementsOfCAs(t *testing.T) {
+	t.Parallel()
+	k := startKeyChange(t)
+	k.addReserves("")
+	reloadNodes(t, k.Cluster, k.activateSecondCA()...)
+	k.waitUntilSecondCACanIssue()
+	k.setNewShare(100)
+	waitForMetric := func(name, line string) {
+		waitForCondition(t, name+" has the metric "+line, func() bool { return strings.Contains(fetchMetrics(t, k.GetNode(name)), "\n"+line+"\n") })
+	}
+	waitForMetric("sequencer-1", "mtca_cluster_can_issue 1")
+	k.StopNodes("ca-2-reader-1")
+	waitForMetric("sequencer-1", "mtca_cluster_can_issue 0")
+	k.StartNodes("ca-2-reader-1")
+	k.WaitUntilReady()
+	k.retireFirstCA()
+	waitForMetric("ca-2-sequencer-1", `mtca_cluster_retired_group{group="sequencer"} 1`)
+}
+
 func TestHealthOfAnIdleClusterNamesTheCause(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startWithPerspectives(t)

@@ -75,8 +75,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Finalized orders of {{ $labels.instance }} wait, and none is certified." }
       - alert: GroupWithoutLeader
-        # A failed scrape removes the series, so the groups are those of the last day.
-        expr: group by (group) (last_over_time(mtca_node_leader{group!=""}[1d])) unless max by (group) (mtca_node_leader) == 1
+        # A failed scrape removes the series, so the groups are those of the last day, without those of retired CAs.
+        expr: >-
+          group by (group) (last_over_time(mtca_node_leader{group!=""}[1d])) unless max by (group) (mtca_node_leader) == 1
+          unless on (group) last_over_time(mtca_cluster_retired_group[1d])
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The Raft group {{ $labels.group }} has no leader." }

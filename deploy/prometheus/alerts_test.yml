@@ -100,6 +100,17 @@ tests:
           - { labels: '{alertname="GroupWithoutLeader",group="sequencer"}', value: 1 }
           - { labels: '{alertname="NotIssuing"}', value: 1 }
 
+  - name: the sequencer of a retired CA needs no leader
+    interval: 1m
+    input_series:
+      - { series: 'mtca_node_leader{group="sequencer"}', values: 1x10 stale }
+      - { series: 'mtca_node_leader{group="ca-2-sequencer"}', values: 1x60 stale }
+      - { series: 'mtca_cluster_retired_group{group="sequencer"}', values: _x9 1x50 stale }
+    promql_expr_test:
+      - expr: count by (group) (ALERTS{alertname="GroupWithoutLeader", alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{ labels: '{group="ca-2-sequencer"}', value: 1 }]
+
   - name: a broken cluster raises every alert but Degraded
     interval: 1m
     input_series:

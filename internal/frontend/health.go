@@ -8,6 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 const isolationCheckInterval, isolationProbeTimeout = 250 * time.Millisecond, time.Second
@@ -31,6 +32,14 @@ func (f *Frontend) CheckShares() error {
 		return fmt.Errorf(`%d%% of the names belong to a CA that is not active on this frontend; reload it, or run "mtca admin set-shares"`, missingShare)
 	}
 	return nil
+}
+
+// ListIssuingCAs returns the active CAs that have a share.
+func (f *Frontend) ListIssuingCAs() (ids []mtc.TrustAnchorID) {
+	for _, ca := range f.view.Load().ListIssuingCAs() {
+		ids = append(ids, ca.ID)
+	}
+	return ids
 }
 
 // InspectShards returns a warning for each shard in use that this frontend does not reach itself, and for other relayed calls. isIsolated means that it

@@ -7,6 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/liveconfig"
 )
 
 func convertToGauge(value bool) float64 {
@@ -44,7 +45,7 @@ func (n *node) registerMetrics() {
 	}
 	// A scrape calls every node, so only the sequencer's few replicas report. Without them nothing is issued.
 	if n.config.Role == config.RoleSequencer {
-		n.registry.MustRegister(&healthCollector{collectStatuses: n.collectClusterStatus})
+		n.registry.MustRegister(&healthCollector{live: n.live, collectStatuses: n.collectClusterStatus})
 	}
 }
 
@@ -52,10 +53,12 @@ var (
 	canIssueMetric = prometheus.NewDesc("mtca_cluster_can_issue", "1 if the CA can issue, as this node sees it.", nil, nil)
 	healthyMetric  = prometheus.NewDesc("mtca_cluster_healthy", "1 if mtca status lists no problem.", nil, nil)
 	mismatchMetric = prometheus.NewDesc("mtca_cluster_configuration_mismatch", "1 if nodes run different configurations.", nil, nil)
+	retiredMetric  = prometheus.NewDesc("mtca_cluster_retired_group", "1 for the sequencer of each retired CA.", []string{"group"}, nil)
 )
 
 // healthCollector assesses the cluster at each scrape.
 type healthCollector struct {
+	live            *liveconfig.Store
 	collectStatuses func() []nodeapi.Status
 	assessments     singleflight.Group // Concurrent scrapes share one round of calls.
 }
@@ -65,6 +68,7 @@ func (c *healthCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- canIssueMetric
 	descriptions <- healthyMetric
 	descriptions <- mismatchMetric
+	descriptions <- retiredMetric
 }
 
 // Collect implements prometheus.Collector.
@@ -77,4 +81,9 @@ func (c *healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	send(canIssueMetric, health.CanIssue())
 	send(healthyMetric, len(health.Problems) == 0)
 	send(mismatchMetric, health.HasConfigurationMismatch)
+	for _, ca := range c.live.Current().Cluster.ListCAs() {
+		if ca.State == config.CARetired {
+			metrics <- prometheus.MustNewConstMetric(retiredMetric, prometheus.GaugeValue, 1, ca.FormatName(string(config.RoleSequencer)))
+		}
+	}
 }

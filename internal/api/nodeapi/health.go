@@ -60,12 +60,23 @@ func (h *Health) addProblem(severity Severity, format string, arguments ...any) 
 }
 
 // AssessHealth is the definition of "can issue": the sequencer, a shard that stores accounts, a reader and a frontend
-// each have a node that is ready, has no outage and, in a Raft group, leads. A role without a node in statuses is not
+// each have a node that is ready, has no outage and, in a Raft group, leads. The sequencer and the reader belong to one CA that has a share. A role without a node in statuses is not
 // assessed, because a mirror reports only on itself.
 func AssessHealth(statuses []Status) *Health {
 	health := new(Health)
+	issuingIDs := listIssuingCAs(statuses)
+	hasWorkingCA := slices.ContainsFunc(issuingIDs, func(id mtc.TrustAnchorID) bool {
+		return CheckRoleOfCA(statuses, RoleSequencer, id) == nil && CheckRoleOfCA(statuses, RoleReader, id) == nil
+	})
 	for _, role := range []Role{RoleSequencer, RoleShard, RoleReader, RoleFrontend} {
-		health.assessRole(role, slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role }))
+		nodes := slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role })
+		hasWorkingNode := slices.ContainsFunc(nodes, func(node Status) bool { return node.CanIssue() && !node.StoresNoAccounts })
+		health.assessRole(role, nodes, func(id mtc.TrustAnchorID) bool {
+			if id != "" {
+				return !hasWorkingCA && slices.Contains(issuingIDs, id)
+			}
+			return !hasWorkingNode
+		})
 	}
 	for _, status := range statuses {
 		health.assessNode(&status)
@@ -75,22 +86,37 @@ func AssessHealth(statuses []Status) *Health {
 	return health
 }
 
+// listIssuingCAs returns the CAs that have a share on a ready frontend, or all CAs if no such frontend names one.
+func listIssuingCAs(statuses []Status) (ids []mtc.TrustAnchorID) {
+	var allIDs []mtc.TrustAnchorID
+	for _, status := range statuses {
+		if status.Ready {
+			ids = append(ids, status.IssuingCAs...)
+		}
+		if status.CAID != "" {
+			allIDs = append(allIDs, status.CAID)
+		}
+	}
+	if len(ids) == 0 {
+		ids = allIDs
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 // CheckRoleOfCA returns why no node of role does its part of an issuance by the CA with id, or nil.
 func CheckRoleOfCA(statuses []Status, role Role, id mtc.TrustAnchorID) error {
 	var health Health
-	health.assessRole(role, slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role || status.CAID != id }))
+	nodes := slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role || status.CAID != id })
+	health.assessRole(role, nodes, func(mtc.TrustAnchorID) bool { return true })
 	if len(health.Problems) == 0 {
 		return nil
 	}
 	return errors.New(health.Problems[0].Text)
 }
 
-// assessRole adds an outage if none of nodes can issue, and otherwise a fault for each Raft group without a leader and each CA without a reader.
-func (h *Health) assessRole(role Role, nodes []Status) {
-	severity := SeverityOutage
-	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node Status) bool { return node.CanIssue() && !node.StoresNoAccounts }) {
-		severity = SeverityFault
-	}
+// assessRole adds a problem for each Raft group without a leader, and each other set of nodes of which none can issue. isOutage receives their CAID.
+func (h *Health) assessRole(role Role, nodes []Status, isOutage func(mtc.TrustAnchorID) bool) {
 	groups := make(map[string][]Status)
 	for _, node := range nodes {
 		key := cmp.Or(node.Group, string(node.CAID))
@@ -98,7 +124,10 @@ func (h *Health) assessRole(role Role, nodes []Status) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
 		members := groups[key]
-		name, kind := members[0].Group, string(role)
+		name, kind, severity := members[0].Group, string(role), SeverityFault
+		if isOutage(members[0].CAID) {
+			severity = SeverityOutage
+		}
 		if id := members[0].CAID; id != "" {
 			kind += " of CA " + id.String()
 		}

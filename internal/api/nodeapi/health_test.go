@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"heliotrope.example/mtca/mtc"
 )
 
 // newHealthyCluster returns a cluster in which each first replica leads, and shard-2 stores no accounts.
@@ -55,6 +57,37 @@ func TestHealthRanksProblems(t *testing.T) {
 		health := AssessHealth(statuses)
 		if health.GetSeverity() != test.expectedSeverity || len(health.Problems) > 0 && !strings.HasPrefix(health.Problems[0].Text, test.expectedFirst) {
 			t.Errorf("%s: problems = %v, expected first {%d %s}", test.names, health.Problems, test.expectedSeverity, test.expectedFirst)
+		}
+	}
+}
+
+func TestOnlyACAWithAShareCanIssue(t *testing.T) {
+	type ids = []mtc.TrustAnchorID
+	for _, test := range []struct {
+		stoppedNames     string
+		issuingIDs       ids
+		expectedSeverity Severity
+	}{
+		{"", ids{"b"}, SeverityNone},
+		{"sequencer-a reader-a", ids{"b"}, SeverityFault},
+		{"sequencer-b", ids{"b"}, SeverityOutage},
+		{"reader-b", ids{"b"}, SeverityOutage},
+		{"sequencer-b", ids{"a", "b"}, SeverityFault},
+		{"sequencer-a reader-b", ids{"a", "b"}, SeverityOutage},
+		{"sequencer-a", nil, SeverityFault},
+	} {
+		statuses := []Status{{Name: "frontend-1", Role: RoleFrontend, PID: 1, RoleStatus: RoleStatus{Ready: true, IssuingCAs: test.issuingIDs}}}
+		for _, name := range []string{"sequencer-a", "sequencer-b", "reader-a", "reader-b"} {
+			role, id, _ := strings.Cut(name, "-")
+			isRunning := !strings.Contains(test.stoppedNames, name)
+			status := Status{Name: name, Role: Role(role), CAID: mtc.TrustAnchorID(id), PID: 1, RoleStatus: RoleStatus{Ready: isRunning}}
+			if status.Role == RoleSequencer {
+				status.Group, status.Leader = name, isRunning
+			}
+			statuses = append(statuses, status)
+		}
+		if health := AssessHealth(statuses); health.GetSeverity() != test.expectedSeverity {
+			t.Errorf("without %q and with shares for %v: problems = %v, expected severity %d", test.stoppedNames, test.issuingIDs, health.Problems, test.expectedSeverity)
 		}
 	}
 }

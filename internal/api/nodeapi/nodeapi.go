@@ -75,6 +75,8 @@ type RoleStatus struct {
 	WALArchive *WALArchiveStatus `json:"wal_archive,omitempty"`
 	// StoresNoAccounts marks a replica of a shard that stores only orders.
 	StoresNoAccounts bool `json:"stores_no_accounts,omitzero"`
+	// IssuingCAs lists the active CAs that have a share on a frontend.
+	IssuingCAs []mtc.TrustAnchorID `json:"issuing_cas,omitempty"`
 	// Details is a JSON object that is particular to the role.
 	Details any `json:"details,omitempty"`
 }

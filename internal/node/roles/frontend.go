@@ -96,8 +96,11 @@ func (e *Environment) newFrontendRole(server *frontend.Frontend, public *httpsse
 			}
 			status := dependencies.getStatus()
 			status.Warnings = slices.Concat(status.Warnings, warnings)
+			status.IssuingCAs = server.ListIssuingCAs()
 			if err := server.CheckShares(); err != nil {
-				status.Fault = err.Error()
+				if status.Fault = err.Error(); len(status.IssuingCAs) == 0 {
+					status.Outage = status.Fault
+				}
 			}
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "rejecting signed requests other than downloads: " + err.Error()
