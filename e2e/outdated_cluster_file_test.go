@@ -120,8 +120,8 @@ func TestNodesThatMissedAnActivationConfirmNoKeyCompromise(t *testing.T) {
 		k.activateSecondCA()
 		reloadNodes(t, k.Cluster, runningNames...)
 		k.waitUntilSecondCACanIssue()
-		k.setNewShare(100, "--force")
-		second = k.obtainFrom(newCAID, k.NewSubscriber(t), "second.test")
+		k.setNewShare(10, "--force") // A frontend that knows no CA with a share may never become ready.
+		second = k.obtainFrom(newCAID, k.NewSubscriber(t), "site-31.test")
 	})
 	k.WaitForLeader("sequencer")
 	client, signer := first.Owner.Client, testutil.Must(acmeclient.NewAccount(first.Key))

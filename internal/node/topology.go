@@ -28,5 +28,8 @@ func (n *node) applyTopologyStatus(status *nodeapi.RoleStatus) {
 	}
 	if err := n.network.Topology.CheckPolled(); err != nil {
 		status.Fault = cmp.Or(status.Fault, err.Error())
+		if !status.Ready { // The health then shows only the reason.
+			status.Reason += "; " + err.Error()
+		}
 	}
 }
