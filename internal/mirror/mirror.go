@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
@@ -69,6 +70,8 @@ type Mirror struct {
 	mux     http.ServeMux
 	metrics *metrics
 
+	exemptSlots, otherSlots *semaphore.Weighted // of subtree signatures
+
 	setMutex        sync.Mutex // serializes SetLogs and Close
 	isClosed        bool
 	faultLogLimiter rate.Sometimes
@@ -78,7 +81,7 @@ type Mirror struct {
 // New opens the logs that config.Directory contains and starts to determine their minimum sizes. A log
 // whose storage fails is retried in the background, and Status gives the reason.
 func New(config Config) (*Mirror, error) {
-	m := &Mirror{config: config}
+	m := &Mirror{config: config, exemptSlots: semaphore.NewWeighted(maxExemptSignatures), otherSlots: semaphore.NewWeighted(maxOtherSignatures)}
 	m.faultLogLimiter.Interval = faultLogInterval
 	m.logs.Store(new(logSet))
 	m.metrics = newMetrics(config.Registerer, m)

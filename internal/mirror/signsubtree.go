@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"math/bits"
 	"net/http"
 	"slices"
@@ -10,8 +11,16 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// subtreeSigningRate bounds, per second and CA, the sign-subtree requests that no CA needs for issuance.
-const subtreeSigningRate = 200
+const (
+	// subtreeSigningRate bounds, per second and CA, the sign-subtree requests that no CA needs for issuance.
+	subtreeSigningRate = 200
+	// These bound the subtree signatures in progress, so that a slow key has no queue in front of a checkpoint.
+	maxExemptSignatures, maxOtherSignatures = 4, 1
+	// signerWaitTimeout bounds the wait of a request that is not exempt for its turn.
+	signerWaitTimeout = time.Second
+)
+
+var errSignerBusy = newStatusError(http.StatusTooManyRequests, "the mirror's key is busy with other sign-subtree requests")
 
 // handleSignSubtree cosigns a subtree of a cosigned checkpoint (tlog-witness, sign-subtree).
 //
@@ -43,7 +52,19 @@ func (m *Mirror) handleSignSubtree(writer http.ResponseWriter, httpRequest *http
 	if err := view.checkSubtreeStored(request.Subtree, request.Hash, log.JoinIndex); err != nil {
 		return response{}, err
 	}
-	sign := func() ([]byte, error) { return m.config.Signer.SignSubtree(log.Origin, request.Subtree, request.Hash) }
+	sign := func() ([]byte, error) {
+		slots, timeout := m.otherSlots, signerWaitTimeout
+		if isExempt {
+			slots, timeout = m.exemptSlots, clientTimeout
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		if slots.Acquire(ctx, 1) != nil {
+			return nil, errSignerBusy
+		}
+		defer slots.Release(1)
+		return m.config.Signer.SignSubtree(log.Origin, request.Subtree, request.Hash)
+	}
 	if isExempt {
 		sign = view.cosigned.memoize(request.Subtree, sign)
 	}

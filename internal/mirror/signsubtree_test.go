@@ -1,7 +1,10 @@
 package mirror_test
 
 import (
+	"crypto"
+	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,5 +108,38 @@ func TestSubtreeWithSkippedEntriesIsNotCosigned(t *testing.T) {
 		requireStatus(t, c.signSubtree(512, 1024, reference), 200, "")
 		c.mirror.Restart(c.mirror.Disk)
 		c.mirror.WaitUntilReady()
+	}
+}
+
+// blockingKey makes the next signature wait, once isArmed is set.
+type blockingKey struct {
+	crypto.Signer
+	isArmed           atomic.Bool
+	started, released chan struct{}
+}
+
+func (k *blockingKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if k.isArmed.Swap(false) {
+		close(k.started)
+		<-k.released
+	}
+	return k.Signer.Sign(random, message, options)
+}
+
+func TestPublicRequestsDoNotQueueAtASlowKey(t *testing.T) {
+	c := newClient(t, 700)
+	key := &blockingKey{Signer: testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)), started: make(chan struct{}), released: make(chan struct{})}
+	c.mirror.Signer = testutil.Must(mtc.NewSigner(c.mirror.Signer.ID(), key))
+	c.mirror.Restart(c.mirror.Disk)
+	c.mirror.WaitUntilReady()
+	reference := c.cosign(0, 700)
+	request, statusCodes := c.buildSignSubtree(4, 6, reference).Marshal(), make(chan int)
+	key.isArmed.Store(true)
+	go func() { statusCodes <- c.post(mirrorapi.PathSignSubtree, request).Code }()
+	<-key.started
+	rejected, exempt := c.signSubtree(4, 6, reference), c.signSubtree(512, 700, reference)
+	close(key.released)
+	if code := <-statusCodes; code != 200 || rejected.Code != 429 || exempt.Code != 200 {
+		t.Errorf("the first request has status %d, the second %d, and the CA's %d; expected 200, 429 and 200", code, rejected.Code, exempt.Code)
 	}
 }
