@@ -51,24 +51,28 @@ func (a *archiver) offload(ctx context.Context, localBytes int64, pinnedSizes []
 		return errors.New("the tile store has no archive")
 	}
 	numbers, err := a.selectForOffload(localBytes)
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool {
+		return slices.ContainsFunc(pinnedSizes, func(size uint64) bool {
+			return size>>a.segments.height == number && size%a.segments.getSegmentSize() != 0
+		})
+	})
+	if err == nil && len(numbers) > 0 {
+		err = a.lowerArchivedCount(ctx, numbers[0])
+	}
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(uploadConcurrency)
 	for _, number := range numbers {
-		if !slices.ContainsFunc(pinnedSizes, func(size uint64) bool {
-			return size>>a.segments.height == number && size%a.segments.getSegmentSize() != 0
-		}) {
-			group.Go(func() error {
-				if len(pinnedSizes) > 0 && (number+1)<<a.segments.height > slices.Max(pinnedSizes) {
-					if hasOther, err := a.hasOtherObject(number); hasOther || err != nil {
-						return err
-					}
+		group.Go(func() error {
+			if len(pinnedSizes) > 0 && (number+1)<<a.segments.height > slices.Max(pinnedSizes) {
+				if hasOther, err := a.hasOtherObject(number); hasOther || err != nil {
+					return err
 				}
-				return a.offloadSegment(ctx, number)
-			})
-		}
+			}
+			return a.offloadSegment(ctx, number)
+		})
 	}
 	err = group.Wait()
 	return errors.Join(err, a.findFirstLocal(a.segments.files.firstLocal.Load()))

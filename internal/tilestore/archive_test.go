@@ -101,7 +101,7 @@ func (a *closingArchive) Put(context.Context, string, *io.SectionReader) error {
 
 // The owner may have put another store in the same directory.
 func TestOffloadRemovesNoFileAfterClose(t *testing.T) {
-	options, archive := getTestOptions(vfs.NewMem()), &closingArchive{}
+	options, archive := getTestOptions(vfs.NewMem()), &closingArchive{Archive: new(memoryArchive)}
 	options.Archive = archive
 	archive.store = createStore(t, options, newReferenceLog(testSegmentSize))
 	if err := archive.store.Offload(t.Context(), 0); !errors.Is(err, ErrClosed) {

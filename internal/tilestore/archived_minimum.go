@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+
+	"heliotrope.example/mtca/mtc"
 )
 
 // minimumObjectName is the object that records how far the archive is pruned: the segment count, the
@@ -32,7 +34,7 @@ func (a *archiver) findMinimum() (uint64, error) {
 		return start << a.segments.height, nil
 	}
 	count, err := a.readArchivedCount()
-	for start < min(count, end) && isMissing(start) { // The node may have copied the others again, under a longer policy.
+	for start < min(count, end) && isMissing(start) { // The store still has the others.
 		start++
 	}
 	return start << a.segments.height, err
@@ -57,7 +59,7 @@ func (a *archiver) readArchivedCount() (uint64, error) {
 // prune deletes the objects below the minimum index, unless a skip has set that. An earlier store of the node may then have
 // left the last copy there, which the owner's policy retains for as long as it does the later segments.
 //
-// Recovery: the record comes first and never decreases, so it covers every object that is gone.
+// Recovery: the record comes first, so it covers every object that is gone.
 func (a *archiver) prune(ctx context.Context) error {
 	count, _ := a.segments.getSealedRange()
 	if a.segments.files.archive == nil || count <= a.segments.retention.get().firstStoredSegment {
@@ -68,12 +70,28 @@ func (a *archiver) prune(ctx context.Context) error {
 	}
 	recordedCount, err := a.readArchivedCount()
 	if err == nil && recordedCount < count {
-		record := AppendHashes(binary.BigEndian.AppendUint64(nil, count), a.segments.getRoots()[count-1:count])
-		record = appendChecksum(record, 0, 0)
-		err = a.segments.files.archive.Put(ctx, minimumObjectName, io.NewSectionReader(bytes.NewReader(record), 0, int64(len(record))))
+		err = a.writeArchivedCount(ctx, count)
 	}
 	if err != nil {
 		return err
 	}
 	return a.segments.files.archive.RemoveBefore(ctx, formatSegmentName(count))
+}
+
+func (a *archiver) writeArchivedCount(ctx context.Context, count uint64) error {
+	var root mtc.Hash
+	if count > 0 {
+		root = a.segments.getRoots()[count-1]
+	}
+	record := appendChecksum(append(binary.BigEndian.AppendUint64(nil, count), root[:]...), 0, 0)
+	return a.segments.files.archive.Put(ctx, minimumObjectName, io.NewSectionReader(bytes.NewReader(record), 0, int64(len(record))))
+}
+
+// lowerArchivedCount precedes the upload of segment number, which an earlier store of the node may have pruned under another policy.
+func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error {
+	recordedCount, err := a.readArchivedCount()
+	if err != nil || recordedCount <= number {
+		return err
+	}
+	return a.writeArchivedCount(ctx, number)
 }

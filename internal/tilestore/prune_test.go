@@ -184,8 +184,8 @@ func TestOutdatedArchivedMinimumPrunesNoStoredSegment(t *testing.T) {
 	store := createStore(t, options, log)
 	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	delete(archive.objects, formatSegmentName(0))
-	if index, err := store.FindArchivedMinimum(); err != nil || index > testSegmentSize {
-		t.Errorf("the index is %d, expected at most the end of the missing segment; error %v", index, err)
+	if index, err := store.FindArchivedMinimum(); err != nil || index != 0 {
+		t.Errorf("the index is %d, expected 0, so that the missing segment is repaired; error %v", index, err)
 	}
 }
 

@@ -38,7 +38,8 @@ type segmentFiles struct {
 
 	corruptMutex sync.Mutex
 	corrupt      map[uint64]struct{}
-	hasMarkers   bool // Options.RecordsCorruption
+	failedReads  map[uint64]failedRead // by segment; guarded by corruptMutex
+	hasMarkers   bool                  // Options.RecordsCorruption
 }
 
 // fileSlot holds one open file. Readers share the lock for the duration of a read.
@@ -55,6 +56,8 @@ func newSegmentFiles(storeDirectory directory, openFileLimit int, archive Archiv
 		archive:   archive,
 		slots:     make([]fileSlot, max(1, openFileLimit)),
 		corrupt:   make(map[uint64]struct{}),
+
+		failedReads: make(map[uint64]failedRead),
 	}
 }
 
@@ -82,7 +85,9 @@ func (f *segmentFiles) listWithSuffix(suffix string) ([]uint64, error) {
 func (f *segmentFiles) readAt(number uint64, buffer []byte, offset int64) error {
 	err := f.readLocal(number, buffer, offset)
 	if f.archive != nil && errors.Is(err, fs.ErrNotExist) {
-		return f.describeArchiveError(number, f.archive.ReadAt(formatSegmentName(number), buffer, offset))
+		if err = f.describeArchiveError(number, f.archive.ReadAt(formatSegmentName(number), buffer, offset)); errors.Is(err, ErrArchiveUnavailable) {
+			f.addFailedRead(number, failedRead{offset, len(buffer)})
+		}
 	}
 	return err
 }

@@ -59,6 +59,9 @@ func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
 // probeArchive checks that the next archived segment still exists. Objects are rarely lost alone, so after
 // a missing one it continues up to one that exists.
 func (m *logMaintainer) probeArchive(ctx context.Context, now time.Time) error {
+	for _, number := range m.Store.Repairer.FindUnreadableObjects(ctx) {
+		m.logger.Warn("an archived segment is unreadable, although the archive responds", "segment", number)
+	}
 	start, end := m.Store.MinimumIndex()/m.Store.SegmentSize(), m.Store.FirstLocalIndex()/m.Store.SegmentSize()
 	isDue := now.Sub(m.lastProbe).Abs() >= scrubInterval
 	for ; start < end && (isDue || m.isLossSuspected && len(m.Store.Repairer.CorruptSegments()) < maxProbedCorruption); isDue = false {

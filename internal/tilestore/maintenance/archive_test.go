@@ -93,8 +93,8 @@ func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
 		newMaintainer(Policy{HasArchive: true}).Run(ctx, eventloop.SystemClock{}, func() []Log { return []Log{log} })
 	})
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if archive.CountRequests() < 2 {
-			return errors.New("the uploads have not started")
+		if archive.CountRequests() == 0 {
+			return errors.New("the offload has not started")
 		}
 		return nil
 	})
@@ -104,4 +104,40 @@ func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
 		t.Fatalf("error is %v, expected ErrCorrupt", err)
 	}
 	testutil.WaitUntil(t, time.Minute, func() error { return log.Store.CheckSegment(0) })
+}
+
+// rottenArchive fails every read of one object, like a service that has detected corruption.
+type rottenArchive struct {
+	storetest.Archive
+	name string
+}
+
+func (a *rottenArchive) ReadAt(name string, buffer []byte, offset int64) error {
+	if name == a.name {
+		return storetest.ErrUnavailable
+	}
+	return a.Archive.ReadAt(name, buffer, offset)
+}
+
+func TestUnreadableObjectIsRepairedUnlessTheArchiveIsDown(t *testing.T) {
+	entries, signer, archive := storetest.NewEntries(t, 3*segmentSize), newSigner(t), new(rottenArchive)
+	log := Log{
+		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{Archive: archive}, entries),
+		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)},
+	}
+	testutil.RequireNoError(t, log.Store.Offload(t.Context(), 0))
+	archive.name = "0000000000001.seg"
+	maintainer, endOutage := newMaintainer(Policy{}), archive.StartOutage(false)
+	for _, expectedCount := range []uint64{0, 1} {
+		if _, err := log.Store.ReadBundle(1); !errors.Is(err, tilestore.ErrArchiveUnavailable) {
+			t.Fatalf("error is %v, expected ErrArchiveUnavailable", err)
+		}
+		for range 2 {
+			_ = maintainer.maintainLog(t.Context(), log, getTime(0)) // It fails during the outage.
+		}
+		if endOutage(); log.Store.Repairer.RepairCount() != expectedCount {
+			t.Fatalf("%d segments are repaired, expected %d", log.Store.Repairer.RepairCount(), expectedCount)
+		}
+	}
+	storetest.RequireEntries(t, log.Store, entries)
 }

@@ -1,0 +1,71 @@
+package tilestore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+)
+
+const (
+	// maxFailedReads bounds the objects that wait for FindUnreadableObjects. Reads report the rest again.
+	maxFailedReads = 16
+	// unreadableAttemptCount is the number of failures in a row, each between successful requests, after which an object counts as corrupt.
+	unreadableAttemptCount = 3
+)
+
+// failedRead is a range of an object for which the archive has given a temporary error.
+type failedRead struct {
+	offset int64
+	length int
+}
+
+func (f *segmentFiles) addFailedRead(number uint64, read failedRead) {
+	f.corruptMutex.Lock()
+	defer f.corruptMutex.Unlock()
+	if len(f.failedReads) < maxFailedReads {
+		f.failedReads[number] = read
+	}
+}
+
+func (f *segmentFiles) takeFailedReads() map[uint64]failedRead {
+	f.corruptMutex.Lock()
+	defer f.corruptMutex.Unlock()
+	reads := maps.Clone(f.failedReads)
+	clear(f.failedReads)
+	return reads
+}
+
+// FindUnreadableObjects repeats the reads of the archive that have failed since the last call. A service that detects
+// corruption itself gives the error of an outage, so a segment is listed in CorruptSegments if only its object keeps failing.
+// It returns the numbers of those segments.
+func (r *Repairer) FindUnreadableObjects(ctx context.Context) (numbers []uint64) {
+	files := r.segments.files
+	reads := files.takeFailedReads()
+	for _, number := range slices.Sorted(maps.Keys(reads)) {
+		read, failureCount := reads[number], 0
+		for ; r.segments.isArchived(number) && !r.HasSegmentFile(number); failureCount++ {
+			if !r.canReadNear(ctx, number) {
+				return numbers
+			}
+			if failureCount == unreadableAttemptCount {
+				files.setCorrupt(number, true)
+				numbers = append(numbers, number)
+				break
+			}
+			err := files.describeArchiveError(number, files.archive.ReadAt(formatSegmentName(number), make([]byte, read.length), read.offset))
+			if !errors.Is(err, ErrArchiveUnavailable) {
+				break
+			}
+		}
+	}
+	return numbers
+}
+
+// canReadNear reports whether the archive serves the first byte of a segment or of an adjacent one.
+func (r *Repairer) canReadNear(ctx context.Context, number uint64) bool {
+	start, end := r.segments.getSealedRange()
+	return slices.ContainsFunc([]uint64{number + 1, number - 1, number}, func(other uint64) bool {
+		return start <= other && other < end && r.segments.isArchived(other) && r.segments.files.archive.Probe(ctx, formatSegmentName(other)) == nil
+	})
+}
