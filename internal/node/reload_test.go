@@ -2,8 +2,11 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
@@ -11,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/node/roles"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestReloadAppliesNoKeyThatAwaitsARestart(t *testing.T) {
@@ -89,4 +93,24 @@ func TestNewCertificateEndsTheExclusionOfTheEarlierOne(t *testing.T) {
 	testutil.Must(provision.Update(cluster, directory, "reader-1"))
 	testutil.Must(n.reload())
 	testutil.RequireNoError(t, n.network.Membership.CheckOwnMembership())
+}
+
+func TestReloadRejectsAnotherKeyForAFurtherCA(t *testing.T) {
+	_, cluster, directory := createReadyFrontend(t)
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	testutil.RequireNoError(t, os.CopyFS(backupDirectory, os.DirFS(directory)))
+	for _, name := range []string{"internal-root.key", "tls-root.key", "wal-archive.key"} {
+		testutil.RequireNoError(t, os.Chmod(filepath.Join(backupDirectory, "provisioning", name), 0o600))
+	}
+	id := config.ID{TrustAnchorID: testutil.Must(mtc.ParseTrustAnchorID("32473.3"))}
+	cluster.FurtherCAs = []config.FurtherCA{{ID: id, State: config.CAReserve, Log: config.Log{URL: "http://log-2.example.com"}}}
+	testutil.Must(provision.Update(cluster, directory))
+	n := loadNode(t, directory, "frontend-1")
+	n.role.Store(new(roles.Role))
+
+	testutil.Must(provision.Update(cluster, backupDirectory)) // The backup precedes the reserve, so this generates another key.
+	testutil.RequireNoError(t, os.Rename(filepath.Join(backupDirectory, provision.TrustFile), n.config.Files.Trust))
+	if _, err := n.reload(); !strings.Contains(fmt.Sprint(err), "another key for CA 32473.3") {
+		t.Errorf("the error is %v, expected one that names the key of CA 32473.3", err)
+	}
 }

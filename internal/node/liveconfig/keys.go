@@ -97,6 +97,27 @@ func (k *Keys) loadTrust(settings *config.Node) (err error) {
 	return err
 }
 
+// checkCAKeys rejects another key for a CA that previous has too. Relying parties have the earlier one.
+func (k *Keys) checkCAKeys(previous *Keys) error {
+	if k.Policy == nil || previous.Policy == nil {
+		return nil
+	}
+	for _, policy := range k.Policy.ListCAs() {
+		before := previous.Policy.FindCA(policy.CA().ID)
+		if before == nil {
+			continue
+		}
+		key, err := config.NewPublicKey(policy.CA().PublicKey)
+		previousKey, previousErr := config.NewPublicKey(before.CA().PublicKey)
+		if err := errors.Join(err, previousErr); err != nil {
+			return err
+		} else if key != previousKey {
+			return fmt.Errorf("files.trust has another key for CA %v than the running node; a new key needs a new ID", policy.CA().ID)
+		}
+	}
+	return nil
+}
+
 func (k *Keys) loadSigner(settings *config.Node) error {
 	path := settings.Files.SigningKey
 	key, err := signingkey.Load(path)

@@ -35,6 +35,9 @@ func (s *Store) PrepareReload(checkCluster func(*config.Cluster) error) (*Reload
 	if before, after := s.GetOwner(), datadir.NewOwner(settings, nodeKeys.Identity); before != after {
 		return nil, fmt.Errorf("%s now describes %s, but this process is %s", s.Path, after, before)
 	}
+	if err := nodeKeys.checkCAKeys(s.CurrentKeys()); err != nil {
+		return nil, err
+	}
 	if (nodeKeys.PublicCertificate == nil) != (s.InitialKeys.PublicCertificate == nil) {
 		return nil, errors.New("files.public_certificate: switching between HTTP and HTTPS needs a restart")
 	}
