@@ -56,6 +56,15 @@ func waitForHealth(t *testing.T, cluster *testcluster.Cluster, state string, exi
 	})
 }
 
+func TestMetricShowsAFailingMirrorOfAnEmptyLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards=1", ed25519Flag)
+	cluster.KillNodes("mirror-1")
+	waitForCondition(t, "one mirror is failing", func() bool {
+		return sumMetric(t, cluster, "mtca_sequencer_mirror_failing", cluster.ListNames(config.RoleSequencer)...) == 1
+	})
+}
+
 func TestHealthFollowsTheSharesAndRetirementsOfCAs(t *testing.T) {
 	t.Parallel()
 	k := startKeyChange(t)

@@ -45,6 +45,7 @@ func (s *Sequencer) StartMirrorMonitor() *MirrorMonitor {
 		m.probes = append(m.probes, mirrorclient.NewProbe(s.loop, mirror.Transport))
 	}
 	m.probeErrors.Store(new(make([]error, len(m.probes))))
+	s.mirrorMonitor.Store(m)
 	s.loop.Post(m.pollProbes)
 	return m
 }

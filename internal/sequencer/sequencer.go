@@ -65,6 +65,7 @@ type Sequencer struct {
 	confirmations, longPolls *eventloop.WaitQueue
 	cancelTick               func()
 	status                   atomic.Pointer[Status]
+	mirrorMonitor            atomic.Pointer[MirrorMonitor] // nil before StartMirrorMonitor
 }
 
 // Start starts a replica, which joins its group in the background. It must be called on the loop.

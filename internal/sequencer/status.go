@@ -126,10 +126,14 @@ func newMetrics(s *Sequencer) *metrics {
 		})
 	for _, mirror := range s.config.Mirrors {
 		addMirrorGauge := func(name, help string, read func(*Status, MirrorStatus) uint64) {
-			addGauge(name, help+" It is 0 except on the leader.", prometheus.Labels{"mirror": mirror.Verifier.ID().String()}, func(status *Status) uint64 {
+			addGauge(name, help+" It is 0 except on the leader.", prometheus.Labels{"mirror": mirror.Verifier.ID().String()}, func(published *Status) uint64 {
+				status := *published
+				if monitor := s.mirrorMonitor.Load(); monitor != nil {
+					monitor.AssessMirrors(&status) // An idle log has no upload that could fail.
+				}
 				for _, candidate := range status.Mirrors {
 					if candidate.ID == mirror.Verifier.ID() {
-						return read(status, candidate)
+						return read(&status, candidate)
 					}
 				}
 				return 0
@@ -137,7 +141,7 @@ func newMetrics(s *Sequencer) *metrics {
 		}
 		addMirrorGauge("mirror_lag_entries", "Sealed entries that the mirror has not cosigned.",
 			func(status *Status, m MirrorStatus) uint64 { return status.SealedSize - m.CosignedSize })
-		addMirrorGauge("mirror_failing", "1 if the last upload to the mirror failed.",
+		addMirrorGauge("mirror_failing", "1 if the last upload to the mirror, or its last probe, failed.",
 			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Error != "") })
 		addMirrorGauge("mirror_excluded", "1 while the mirror claims a checkpoint beyond the log.",
 			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Excluded) })
