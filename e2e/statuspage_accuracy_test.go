@@ -180,6 +180,9 @@ func TestStatusPageShowsNothingStaleOrUnverified(t *testing.T) {
 // checkNarrowLabels draws the largest figures that the CA is designed for, and checks that no label is clipped.
 func checkNarrowLabels(t *testing.T, tab browserTab) {
 	testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(320, 740)))
+	waitForCondition(t, "the plots are drawn for the new width", func() bool {
+		return tab.evaluateScript(`innerWidth == 320 && [...document.querySelectorAll("#rate-plot, #latency-plot")].every(svg => svg.viewBox.baseVal.width == svg.clientWidth)`) == "true"
+	})
 	tab.evaluateScript(`Promise.all([import("./assets/plot.js"), import("./assets/proof.js"), import("./assets/format.js")]).then(([plot, proof, format]) => {
 		const section = document.getElementById("rate-plot").parentNode, svg = document.getElementById("rate-plot").cloneNode();
 		svg.id = "";
@@ -258,4 +261,16 @@ func TestStatusPageSendsNoKeyAndShowsWhatIsUnknown(t *testing.T) {
 	tab.waitForText("#incident-error:not([hidden]), #incidents:not([hidden])", "may be outdated", "Incident drill")
 	testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(cluster.StatusPageURL)))
 	tab.waitForText("#incident-error:not([hidden])", "Whether there are incidents is unknown")
+}
+
+// A width changes before the resize event, or without one when a scroll bar appears.
+func TestPlotFitsItsWidthBeforeItIsRedrawn(t *testing.T) {
+	t.Parallel()
+	chromium := testutil.RequireProgram(t, "chromium")
+	tab := openBrowserTab(t, chromium, testcluster.Start(t, "--shards=1", ed25519Flag).StatusPageURL)
+	tab.waitForText("#rate-plot", "No certificate")
+	checkEqual(t, "clipped labels", tab.evaluateScript(`(svg => {
+		svg.style.width = "200px";
+		return [...svg.querySelectorAll("text")].filter(text => text.getBoundingClientRect().right > svg.getBoundingClientRect().right + 0.5).length;
+	})(document.getElementById("rate-plot"))`), "0")
 }

@@ -80,6 +80,8 @@ function createReadouts(samples, keys, { right, bottom, getX }, formatValue) {
 // Draws one line for each of keys, which name fields of samples and classes of the style sheet.
 export function drawPlot(svg, samples, keys, formatValue) {
   if (svg.clientWidth < 2 * minLabelSpacing) return;
+  // Between a change of the width and the next drawing, the plot is scaled instead of clipped.
+  svg.setAttribute("viewBox", `0 0 ${svg.clientWidth} ${svg.clientHeight}`);
   const scales = createScales(svg, samples, keys, formatValue);
   const shapes = [...createIncompleteBand(samples, scales), ...createAxes(scales, formatValue)];
   for (const key of keys) {
