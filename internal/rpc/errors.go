@@ -13,7 +13,7 @@ var (
 	ErrRejected = errors.New("request rejected")
 	// ErrUnavailable means that the outcome is unknown; an idempotent request may be repeated.
 	ErrUnavailable = errors.New("node unavailable")
-	// ErrOverloaded means that the request had no effect and may be repeated later.
+	// ErrOverloaded means that the request had no effect and may be repeated later, unless the error is ErrUnavailable too.
 	ErrOverloaded = errors.New("node overloaded")
 	// ErrNotLeader means that the request belongs to another replica of the group.
 	ErrNotLeader = errors.New("replica is not the leader")

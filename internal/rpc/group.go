@@ -37,6 +37,17 @@ func NewGroupCaller(loop eventloop.Loop, members []Caller) *GroupCaller {
 // SetMembers replaces the members, also for the later attempts of calls in progress.
 func (g *GroupCaller) SetMembers(members []Caller) { g.members.Store(&members) }
 
+// KeepOutcomeUnknown returns the callback for the repetition of a request that has ended with ErrUnavailable. It adds that class
+// to ErrOverloaded, which says only that the repetition had no effect.
+func KeepOutcomeUnknown(done func([]byte, error)) func([]byte, error) {
+	return func(reply []byte, err error) {
+		if errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnavailable) {
+			err = fmt.Errorf("%w at an earlier attempt, and then: %w", ErrUnavailable, err)
+		}
+		done(reply, err)
+	}
+}
+
 type groupCall struct {
 	group        *GroupCaller
 	method       uint16
@@ -45,6 +56,8 @@ type groupCall struct {
 	done         func([]byte, error)
 	member       int64
 	attemptCount int
+	// mayHaveEffect is set once an attempt has ended with ErrUnavailable.
+	mayHaveEffect bool
 	// getFallback may be nil; see SendWithFallback.
 	getFallback func() Caller
 }
@@ -79,6 +92,9 @@ func (c *groupCall) finishAttempt(reply []byte, err error) {
 	if err == nil || !errors.Is(err, ErrNotLeader) && !errors.Is(err, ErrUnavailable) {
 		c.done(reply, err)
 		return
+	}
+	if !c.mayHaveEffect && errors.Is(err, ErrUnavailable) {
+		c.mayHaveEffect, c.done = true, KeepOutcomeUnknown(c.done)
 	}
 	memberCount := len(*c.group.members.Load())
 	next := (c.member + 1) % int64(memberCount)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,4 +29,25 @@ func TestAttemptOutlastsTheTransferOfALargeRequest(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+type failingCaller struct{ err error }
+
+func (c failingCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, error)) {
+	done(nil, c.err)
+}
+
+func TestOverloadAfterAnUnknownOutcomeIsStillUnknown(t *testing.T) {
+	loop, overloaded := eventloop.New(), failingCaller{ErrOverloaded}
+	defer loop.Stop()
+	for _, fallback := range []Caller{nil, overloaded} {
+		for firstError, expectedUnknown := range map[error]bool{ErrUnavailable: true, NotLeaderError{}: false} {
+			result := make(chan error, 1)
+			group := NewGroupCaller(loop, []Caller{failingCaller{firstError}, overloaded})
+			group.SendWithFallback(1, nil, time.Minute, func() Caller { return fallback }, func(_ []byte, err error) { result <- err })
+			if err := <-result; !errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable) != expectedUnknown {
+				t.Errorf("the error after %v with the fallback %v is %v, expected ErrOverloaded, and ErrUnavailable: %t", firstError, fallback, err, expectedUnknown)
+			}
+		}
+	}
 }

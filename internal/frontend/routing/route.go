@@ -105,7 +105,7 @@ func (r *Route) sendRelayed(current *relay, method uint16, request []byte, timeo
 	deadline := time.Now().Add(timeout)
 	current.Send(method, request, timeout, func(reply []byte, err error) {
 		if remaining := time.Until(deadline) - probeInterval; errors.Is(err, rpc.ErrUnavailable) && remaining > 0 {
-			time.AfterFunc(probeInterval, func() { r.Send(method, request, remaining, done) })
+			time.AfterFunc(probeInterval, func() { r.Send(method, request, remaining, rpc.KeepOutcomeUnknown(done)) })
 			return
 		}
 		done(reply, err)
