@@ -44,7 +44,7 @@ Moving the counters instead would need the names, and they are only hashes. The 
 
 A demand on another shard precedes the event's own command, and is refunded if the event does not occur. A crash between the two thus counts one event too many, and never
 one too few. A hold and a settlement would be exact, at two commands instead of one. A receipt makes a repeated charge count once. If two frontends finalize one order, the
-receipt becomes permanent, since either may rely on it. The remaining inexactness: a request can get 429 while another has the last event of an allowance and then fails.
+receipt [lists both](fixes/acme/rejected-finalizations-used-an-allowance.md), since either may rely on it. The remaining inexactness: a request can get 429 while another has the last event of an allowance and then fails.
 To keep that rare, an event with several other shards checks all of them before it charges any.
 
 A frontend had one call in progress for each shard, and sent what arrived meanwhile in the next; it now has [up to 8](order-calls.md). A provider's account or domain therefore costs its shard a few commands for

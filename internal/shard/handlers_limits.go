@@ -44,16 +44,14 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 // limitOrder selects the exemption of command.Order and sets command.Charges, or returns a deniedError.
 func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *shardapi.OrderLimits) error {
 	order := &command.Order
-	if existing, _, err := l.state.Orders.Get(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
-		return reportReadError(l.replica, err) // The request is a repetition.
-	}
-	quotaRequests := l.state.Renewals.SelectExemption(order, limits, l.stampTime)
+	now := l.getCounterTime()
+	quotaRequests := l.state.Renewals.SelectExemption(order, limits, now)
 	for _, quotaRequest := range limits.QuotaRequests {
 		if order.Exemption < quotaRequest.WaivedBy {
 			quotaRequests = append(quotaRequests, quotaRequest)
 		}
 	}
-	switch rejection := l.state.CheckQuotaRequests(quotaRequests, l.stampTime); {
+	switch rejection := l.state.CheckQuotaRequests(quotaRequests, now); {
 	case rejection != nil || order.Exemption < limits.MinExemption || limits.RequiresPrecedent && !order.Renewal:
 		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Rejection: rejection, HasPrecedent: order.Renewal}}
 	case limits.IsDryRun:
@@ -65,7 +63,7 @@ func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *sharda
 
 // limitFinalization returns a deniedError if a counter rejects request, unless its order has an entry or has failed already.
 func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
-	rejection := l.state.CheckQuotaRequests(request.Charges, l.stampTime)
+	rejection := l.state.CheckQuotaRequests(request.Charges, l.getCounterTime())
 	if rejection == nil || request.Stage != shardapi.FinalizationSequenced {
 		return nil
 	}

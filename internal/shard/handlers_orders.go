@@ -56,19 +56,21 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
 	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, IsMissingEarlierMark: request.IsMissingEarlierMark, ClientAddress: request.ClientAddress}
-	s.proposeTimed(state.CommandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
-		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
-			return replacement, err
+	s.proposeTimed(state.CommandCreateOrder, command, done, func(l *leader) (subject shardapi.OrderID, err error) {
+		if err := l.checkTimestamp("order", request.Order.ID.CreatedAt()); err != nil {
+			return subject, err
+		}
+		if existing, _, err := s.state.Orders.Get(s.replica.BufferedState(), request.Order.ID); err != nil || existing != nil {
+			return subject, reportReadError(s.replica, err) // The request is a repetition, so its command has no effect.
+		}
+		if err := l.admitOrder(); err != nil {
+			return subject, err
 		}
 		if err := l.limitOrder(command, request.Limits); err != nil {
-			return replacement, err
+			return subject, err
 		}
 		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.GetMetadata().Era, s.replica.GetOverrideID(), true
-		err = s.state.Controls.ConfirmReused(s.replica.BufferedState(), &command.Order)
-		if err == nil && request.Replaced != nil {
-			replacement, err = s.state.Renewals.FindReplacement(s.replica.BufferedState(), *request.Replaced, command.IsMissingEarlierMark)
-		}
-		return replacement, reportReadError(s.replica, err)
+		return subject, reportReadError(s.replica, s.state.Controls.ConfirmReused(s.replica.BufferedState(), &command.Order))
 	})
 }
 

@@ -52,12 +52,18 @@ func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
 		return
 	}
 	l.proposedTime = now
-	l.proposeAt(state.CommandCertified, now, &state.CertifiedCommand{SetsTime: true, Era: era, Layout: started}, func(_ any, err error) {
+	command := &state.CertifiedCommand{SetsTime: true, Era: era, Layout: started, ClockStep: l.steps.measureStep(now)}
+	l.proposeAt(state.CommandCertified, now, command, func(_ any, err error) {
 		if err != nil { // Raft drops proposals during a leadership transfer, after which this leader may go on.
 			l.proposedTime = time.Time{}
 		}
 		done(err)
 	})
+}
+
+// getCounterTime returns the time at which the applied counters give the results that they will give to the next command.
+func (l *leader) getCounterTime() time.Time {
+	return l.stampTime.Add(-l.steps.measureStep(l.stampTime))
 }
 
 // proposeTimed proposes a command whose effect depends on the time, unless admit returns an error. admit also returns the

@@ -95,3 +95,39 @@ func TestOrderThatWasPlacedByAccountIsAPrecedentUntilItExpires(t *testing.T) {
 	f.createOrder("a.test")
 	checkFlag(false)
 }
+
+func TestCountersExpireOnlyInRunningTime(t *testing.T) {
+	const step = 8 * 24 * time.Hour
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			createOrder := func(action shardapi.Action) *shardapi.Denial {
+				request := f.newOrderRequest("a.test")
+				request.Limits = &shardapi.OrderLimits{QuotaRequests: newCharge(1)}
+				request.Limits.QuotaRequests[0].Action = action
+				return call(f, shardapi.CreateOrder, request).Denial
+			}
+			createOrder(shardapi.ActionCharge)
+			expectedWait := 24 * time.Hour
+			if isRestarted {
+				expectedWait -= maxIdleTime
+			}
+			for _, offset := range []time.Duration{step, -step} {
+				if f.advanceClock(offset); isRestarted {
+					f.machine.CutPower()
+					f.machine.Start()
+				}
+				for range 2 { // before and after the time command
+					if denial := createOrder(shardapi.ActionCheck); denial == nil || denial.Rejection.Wait.Round(time.Minute) != expectedWait {
+						t.Fatalf("the denial after a step of %v is %+v, expected a wait of %v", offset, denial, expectedWait)
+					}
+					f.createOrder("b.test")
+				}
+			}
+			f.environment.Run(10 * time.Minute)
+			if wait := createOrder(shardapi.ActionCheck).Rejection.Wait.Round(time.Minute); wait != expectedWait-10*time.Minute {
+				t.Errorf("the wait after 10 minutes is %v, expected 10 minutes less than %v", wait, expectedWait)
+			}
+		})
+	}
+}

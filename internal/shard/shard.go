@@ -48,7 +48,8 @@ type Shard struct {
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
 	stopwatch  retention.Stopwatch // extends state.GetAges
-	command    []byte              // the buffer in which propose encodes
+	steps      stepDetector
+	command    []byte // the buffer in which propose encodes
 }
 
 // Start starts a replica, which joins its group in the background.
@@ -57,6 +58,7 @@ func Start(config Config) (*Shard, error) {
 	s.metrics.activity.Serve(config.Raft.Mux)
 	s.accounts = accountHandlers{shard: s, leases: leaseTracker{loop: s.loop}}
 	s.audit = auditHandlers{shard: s}
+	s.steps.loop = s.loop
 	s.state = state.New(config.Number, state.Observer{
 		OnAccountRestricted: s.accounts.leases.withholdAccount, OnOrderCreated: s.reads.prefetchSources, OnRestrictionPending: s.handlePendingRestriction,
 	})
@@ -92,12 +94,14 @@ func (s *Shard) SetBuffer(buffer *writebuffer.Buffer) { s.buffer = buffer }
 func (s *Shard) Load(pebble.Reader) error {
 	s.accounts.leases.withholdAll()
 	defer s.stopwatch.Observe(s.state.GetAges(), s.loop.Monotonic)
+	defer func() { s.steps.reset(s.state.GetTime()) }()
 	return s.state.Load(s.buffer)
 }
 
 // Apply implements raftgroup.StateMachine.
 func (s *Shard) Apply(_ *pebble.Batch, command []byte) (any, error) {
 	defer s.stopwatch.Observe(s.state.GetAges(), s.loop.Monotonic)
+	defer func() { s.steps.observeTime(s.state.GetTime()) }()
 	return s.state.Apply(s.buffer, command)
 }
 

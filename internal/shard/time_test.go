@@ -180,3 +180,28 @@ func TestNullEntryHasNoIssuanceRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestConcurrentOrdersDoNotBothFollowAReplacementOfAnEarlierEra(t *testing.T) {
+	f := newFixture(t)
+	replaced := f.createReadyOrder("a.test")
+	newReplacement := func() *shardapi.CreateOrderRequest {
+		request := f.newOrderRequest("a.test")
+		request.Replaced = &replaced.ID
+		return request
+	}
+	f.advanceClock(time.Hour)
+	first := call(f, shardapi.CreateOrder, newReplacement()).State
+	f.advanceClock(-time.Hour)
+	f.checkStatus(&first.Order, acme.StatusInvalid)
+	storedCount := 0
+	for range 5 {
+		shardapi.CreateOrder.Go(f.caller, newReplacement(), 10*time.Second, func(reply *shardapi.OrderReply, err error) {
+			if testutil.RequireNoError(t, err); reply.State != nil {
+				storedCount++
+			}
+		})
+	}
+	if f.environment.Run(10 * time.Second); storedCount != 1 {
+		t.Errorf("%d orders replace the certificate, expected 1", storedCount)
+	}
+}

@@ -44,9 +44,11 @@ type QuotaRequest struct {
 type Event struct {
 	// ID makes an event count once, however often it is sent. It is 0 inside a command that is idempotent itself.
 	ID uint64
-	// Job identifies the sender. A charge that two jobs have requested is not refunded, because the other may rely on it.
+	// Job identifies the sender. A charge is refunded once every job that has requested it has asked for that.
 	Job           JobID
 	QuotaRequests []QuotaRequest
+	// TracksJobs is false in the commands of earlier releases, in which a second job makes a charge permanent and shares no reservation.
+	TracksJobs bool
 }
 
 // GetEventID returns the Event.ID of the order's creation and finalization, which never charge the same counter.

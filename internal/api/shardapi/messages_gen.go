@@ -1353,8 +1353,8 @@ func (z *Denial) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint32(o, uint32(z.Job))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.QuotaRequests)))
@@ -1365,6 +1365,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.TracksJobs)
 	return
 }
 
@@ -1418,6 +1419,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TracksJobs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TracksJobs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1436,6 +1445,7 @@ func (z *Event) Msgsize() (s int) {
 	for za0001 := range z.QuotaRequests {
 		s += z.QuotaRequests[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

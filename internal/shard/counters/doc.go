@@ -11,8 +11,8 @@
 //
 //   - An event is atomic: all of its quota requests take effect, or none.
 //   - A repeated event with an ID is granted and not counted again, for as long as its receipt or reservation lasts.
-//   - Results depend only on the applied commands. The clock is the shard's replicated time plus the sum of its steps back,
-//     so it never decreases.
+//   - Results depend only on the applied commands. The clock is the shard's replicated time without its steps in either
+//     direction, so it never decreases.
 //   - An expired record has no effect on any result, so replicas may remove it from memory at different times.
 //   - Every unexpired record is both in memory and in the database, and changes in the batch of its command. No command
 //     reads the disk, and a table that was loaded again gives the same results.

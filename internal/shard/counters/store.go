@@ -32,7 +32,7 @@ type record struct {
 // store keeps every unexpired record in memory and in the database, so that no command reads the disk.
 type store struct {
 	prefix byte
-	// now never decreases. It is the shard's time since the Unix epoch, plus offset, the sum of that time's steps back.
+	// now never decreases. It is the shard's time since the Unix epoch, plus offset, which cancels that time's steps and may be negative.
 	now, offset time.Duration
 
 	partitions   [partitionCount]partition
@@ -47,9 +47,9 @@ func (s *store) convertTime(shardTime time.Time) time.Duration {
 	return max(time.Duration(shardTime.Unix())*time.Second+s.offset, s.now)
 }
 
-func (s *store) setTime(batch *writebuffer.Buffer, shardTime time.Time) {
-	if stepBack := s.now - (time.Duration(shardTime.Unix())*time.Second + s.offset); stepBack > 0 {
-		s.offset += stepBack
+func (s *store) setTime(batch *writebuffer.Buffer, shardTime time.Time, clockStep time.Duration) {
+	if offset := max(s.offset-clockStep, s.now-time.Duration(shardTime.Unix())*time.Second); offset != s.offset {
+		s.offset = offset
 		batch.Set([]byte{s.prefix}, binary.BigEndian.AppendUint64(nil, uint64(s.offset)))
 	}
 	s.now = s.convertTime(shardTime)

@@ -20,8 +20,8 @@ const (
 //   - A counter expires when the allowance of its subject is complete again. Each event postpones that by the interval,
 //     Period/Count, which is the record's value (generic cell rate algorithm). A subject without recent events has no record.
 //   - A receipt says that a counter includes an event, so that a repetition is granted without being counted. Its value is
-//     the job that may refund the event, or 0.
-//   - A reservation sets aside one event of the counter whose key is its value.
+//     the sum of the jobs that rely on the event, or 0 if it cannot be refunded. From the second job on, each also has its own receipt.
+//   - A reservation sets aside one event of the counter whose key is its value. It has a receipt too.
 //
 // A Table is not safe for concurrent use.
 type Table struct {
@@ -39,10 +39,11 @@ func (t *Table) Load(reader writebuffer.Reader, prefix byte, shardTime time.Time
 	return err
 }
 
-// SetTime sets the time of the following changes. After a step back, every record keeps its remaining lifetime.
-func (t *Table) SetTime(batch *writebuffer.Buffer, shardTime time.Time) {
+// SetTime sets the time of the following changes. Neither a step back nor clockStep, which is part of an advance, changes the
+// remaining lifetime of a record.
+func (t *Table) SetTime(batch *writebuffer.Buffer, shardTime time.Time, clockStep time.Duration) {
 	previous := t.now
-	t.setTime(batch, shardTime)
+	t.setTime(batch, shardTime, clockStep)
 	// Each read that arrives before the time command of its second is applied proposes another one, so most calls repeat the time.
 	if t.now == previous {
 		return
@@ -81,7 +82,7 @@ func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardap
 		case shardapi.ActionCharge, shardapi.ActionCount:
 			t.countEvent(batch, event, quotaRequest)
 		case shardapi.ActionReserve:
-			t.addReservation(batch, event.ID, quotaRequest.Key)
+			t.addReservation(batch, event, quotaRequest.Key)
 		case shardapi.ActionRefund:
 			t.refundEvent(batch, event, quotaRequest.Key)
 		case shardapi.ActionCheck:
@@ -139,14 +140,18 @@ func computeRemaining(counter record, interval, now time.Duration) time.Duration
 // makeReceiptKey needs no hash function, because both arguments are pseudorandom.
 func makeReceiptKey(eventID, key uint64) uint64 { return key + eventID }
 
+// makeJobReceiptKey returns the key of the receipt of job. The multiplier spreads its 32 bits.
+func makeJobReceiptKey(receiptKey, job uint64) uint64 { return receiptKey + job*0x9e3779b97f4a7c15 }
+
+// makeReservationReceiptKey differs from the key of a counter's receipt.
+func makeReservationReceiptKey(eventID, key uint64) uint64 { return ^makeReceiptKey(eventID, key) }
+
 // countEvent raises no counter to more than two events beyond its limit.
 func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, quotaRequest *shardapi.QuotaRequest) {
 	t.ReleaseReservation(batch, event.ID)
 	receiptKey := makeReceiptKey(event.ID, quotaRequest.Key)
 	if receipt := t.getRecord(receiptKey); event.ID != 0 && receipt.expiry > t.now {
-		if receipt.value != uint64(event.Job) {
-			t.putRecord(batch, receiptKey, record{expiry: receipt.expiry})
-		}
+		t.shareReceipt(batch, event, receiptKey, receipt)
 		return
 	}
 	interval := getInterval(quotaRequest)
@@ -161,14 +166,46 @@ func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, quo
 	}
 }
 
-func (t *Table) refundEvent(batch *writebuffer.Buffer, event *shardapi.Event, key uint64) {
-	receiptKey := makeReceiptKey(event.ID, key)
-	if receipt := t.getRecord(receiptKey); receipt.expiry <= t.now || receipt.value != uint64(event.Job) || event.Job == 0 {
-		t.ReleaseReservation(batch, event.ID)
-		return
+// hasJob reports whether job relies on receipt, which has receiptKey.
+func (t *Table) hasJob(receiptKey uint64, receipt record, job uint64) bool {
+	return receipt.expiry > t.now && receipt.value != 0 && (receipt.value == job || t.getRecord(makeJobReceiptKey(receiptKey, job)).expiry > t.now)
+}
+
+// shareReceipt adds the job of event to the unexpired receipt with receiptKey.
+func (t *Table) shareReceipt(batch *writebuffer.Buffer, event *shardapi.Event, receiptKey uint64, receipt record) {
+	switch job := uint64(event.Job); {
+	case receipt.value == 0 || t.hasJob(receiptKey, receipt, job):
+	case !event.TracksJobs:
+		t.putRecord(batch, receiptKey, record{expiry: receipt.expiry})
+	default: // If the value is a sum already, its receipt is never read.
+		t.putRecord(batch, makeJobReceiptKey(receiptKey, receipt.value), record{expiry: receipt.expiry})
+		t.putRecord(batch, makeJobReceiptKey(receiptKey, job), record{expiry: receipt.expiry})
+		t.putRecord(batch, receiptKey, record{receipt.expiry, receipt.value + job})
 	}
-	t.putRecord(batch, receiptKey, record{})
-	t.Decrement(batch, key)
+}
+
+// releaseReceipt removes job from the receipt with receiptKey, and reports whether it was the last one.
+func (t *Table) releaseReceipt(batch *writebuffer.Buffer, receiptKey, job uint64) bool {
+	receipt := t.getRecord(receiptKey)
+	if !t.hasJob(receiptKey, receipt, job) {
+		return false
+	}
+	if receipt.value -= job; receipt.value == 0 {
+		receipt = record{}
+	}
+	t.putRecord(batch, makeJobReceiptKey(receiptKey, job), record{})
+	t.putRecord(batch, receiptKey, receipt)
+	return receipt.value == 0
+}
+
+// refundEvent removes event from the counter with key, or ends its reservation, once no job relies on it.
+func (t *Table) refundEvent(batch *writebuffer.Buffer, event *shardapi.Event, key uint64) {
+	switch reservationKey := makeReservationReceiptKey(event.ID, key); {
+	case t.releaseReceipt(batch, makeReceiptKey(event.ID, key), uint64(event.Job)):
+		t.Decrement(batch, key)
+	case t.getRecord(reservationKey).expiry <= t.now || t.releaseReceipt(batch, reservationKey, uint64(event.Job)):
+		t.ReleaseReservation(batch, event.ID)
+	}
 }
 
 // Decrement removes one event from the counter with key.
@@ -178,15 +215,25 @@ func (t *Table) Decrement(batch *writebuffer.Buffer, key uint64) {
 	t.putRecord(batch, key, counter)
 }
 
-// addReservation keeps the expiry of a reservation that exists.
-func (t *Table) addReservation(batch *writebuffer.Buffer, eventID, key uint64) {
-	if t.hasGranted(eventID, key, t.now) {
+// addReservation renews a reservation that exists, and adds the job of event to it.
+func (t *Table) addReservation(batch *writebuffer.Buffer, event *shardapi.Event, key uint64) {
+	receiptKey := makeReservationReceiptKey(event.ID, key)
+	reservation, receipt := record{t.now + shardapi.ReservationLifetime, key}, t.getRecord(receiptKey)
+	switch {
+	case receipt.expiry > t.now:
+		t.ReleaseReservation(batch, event.ID)
+	case t.hasGranted(event.ID, key, t.now):
 		return
+	default:
+		receipt.value = uint64(event.Job)
 	}
-	reservation := record{t.now + shardapi.ReservationLifetime, key}
-	t.reservations[eventID] = reservation
+	t.reservations[event.ID] = reservation
 	t.reservationCounts[key]++
-	t.writeRecord(batch, kindReservation, eventID, reservation, true)
+	t.writeRecord(batch, kindReservation, event.ID, reservation, true)
+	if receipt.expiry = reservation.expiry; event.TracksJobs {
+		t.putRecord(batch, receiptKey, receipt)
+		t.shareReceipt(batch, event, receiptKey, receipt)
+	}
 }
 
 // ReleaseReservation ends the reservation of the event with eventID, if it has one.
@@ -194,6 +241,7 @@ func (t *Table) ReleaseReservation(batch *writebuffer.Buffer, eventID uint64) {
 	if reservation, found := t.reservations[eventID]; found {
 		t.forgetReservation(eventID, reservation)
 		batch.Delete(t.makeKey(kindReservation, eventID, reservation))
+		t.putRecord(batch, makeReservationReceiptKey(eventID, reservation.value), record{})
 	}
 }
 

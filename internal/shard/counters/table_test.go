@@ -23,6 +23,8 @@ type fixture struct {
 	table      *Table
 	now        time.Time
 	writeCount int
+	// isEarlierRelease clears Event.TracksJobs.
+	isEarlierRelease bool
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -50,12 +52,12 @@ func (f *fixture) write(change func(*writebuffer.Buffer)) {
 
 func (f *fixture) advanceTime(step time.Duration) {
 	f.now = f.now.Add(step)
-	f.write(func(batch *writebuffer.Buffer) { f.table.SetTime(batch, f.now) })
+	f.write(func(batch *writebuffer.Buffer) { f.table.SetTime(batch, f.now, 0) })
 }
 
 func (f *fixture) apply(id uint64, job shardapi.JobID, quotaRequests ...shardapi.QuotaRequest) (rejection *shardapi.Rejection) {
 	f.write(func(batch *writebuffer.Buffer) {
-		rejection = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, QuotaRequests: quotaRequests})
+		rejection = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, QuotaRequests: quotaRequests, TracksJobs: !f.isEarlierRelease})
 	})
 	return rejection
 }
@@ -143,7 +145,7 @@ func TestStepBackKeepsTheRemainingWait(t *testing.T) {
 	f.checkAllowed(4, 1)
 }
 
-func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
+func TestEventCountsOnceAndItsLastJobRefundsIt(t *testing.T) {
 	charge, refund := newQuotaRequest(shardapi.ActionCharge, 1), newQuotaRequest(shardapi.ActionRefund, 1)
 	type step struct {
 		job          shardapi.JobID
@@ -157,7 +159,11 @@ func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
 		"refund of a repetition":  {[]step{{1, charge}, {1, charge}, {1, refund}}, 1},
 		"refund without a charge": {[]step{{1, refund}}, 1},
 		"late refund":             {[]step{{1, charge}, {1, refund}, {2, charge}, {1, refund}}, 0},
-		"two jobs":                {[]step{{1, charge}, {2, charge}, {1, refund}, {2, refund}}, 0},
+		"two jobs":                {[]step{{1, charge}, {2, charge}, {1, refund}, {2, refund}}, 1},
+		"first of two jobs":       {[]step{{1, charge}, {2, charge}, {1, charge}, {1, refund}, {1, refund}}, 0},
+		"second of two jobs":      {[]step{{1, charge}, {2, charge}, {2, charge}, {2, refund}, {2, refund}, {5, refund}}, 0},
+		"two of three jobs":       {[]step{{1, charge}, {3, charge}, {5, charge}, {3, refund}, {1, refund}}, 0},
+		"three jobs":              {[]step{{1, charge}, {3, charge}, {1, refund}, {5, charge}, {3, refund}, {5, refund}}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -171,6 +177,33 @@ func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
 				t.Errorf("the wait is %v, expected that of one event", wait)
 			}
 		})
+	}
+}
+
+// Replicas that apply one command with different releases must reach the same state.
+func TestCommandsOfAnEarlierReleaseKeepTheChargeOfTwoJobs(t *testing.T) {
+	f := newFixture(t)
+	f.isEarlierRelease = true
+	for _, action := range []shardapi.Action{shardapi.ActionCharge, shardapi.ActionRefund} {
+		f.apply(7, 1, newQuotaRequest(action, 1))
+		f.apply(7, 3, newQuotaRequest(action, 1))
+	}
+	f.checkAllowed(1, 0)
+}
+
+func TestReservationOutlastsTheFirstOfTwoJobs(t *testing.T) {
+	f := newFixture(t)
+	reserve := newQuotaRequest(shardapi.ActionReserve, 1)
+	f.apply(10, 1, reserve)
+	f.advanceTime(shardapi.ReservationLifetime / 2)
+	f.apply(10, 3, reserve)
+	f.apply(10, 1, newQuotaRequest(shardapi.ActionRefund, 1))
+	for _, expectedRejection := range []bool{true, true, false} {
+		f.table = f.loadTable()
+		if rejection := f.apply(20, 1, reserve); (rejection != nil) != expectedRejection {
+			t.Fatalf("another event has the rejection %+v at %v, expected one: %t", rejection, f.now, expectedRejection)
+		}
+		f.advanceTime(shardapi.ReservationLifetime / 2)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CertifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -68,6 +68,7 @@ func (z *CertifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.ClockStep)
 	return
 }
 
@@ -258,6 +259,14 @@ func (z *CertifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClockStep, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockStep")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -297,6 +306,7 @@ func (z *CertifiedCommand) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }
 

@@ -120,7 +120,7 @@ func (s *State) recordCertified(batch *writebuffer.Buffer, now time.Time, comman
 	}
 	if command.SetsTime {
 		s.indexes.startLayout(command.Layout)
-		s.counters.SetTime(batch, now)
+		s.counters.SetTime(batch, now, command.ClockStep)
 		return s.setTime(batch, now, command.Era)
 	}
 	certified := s.Streams.find(command.Epoch)

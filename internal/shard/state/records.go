@@ -122,6 +122,8 @@ type CertifiedCommand struct {
 	Comparison *Comparison
 	// Layout comes with SetsTime.
 	Layout *Layout
+	// ClockStep comes with SetsTime. It is the part of the advance in which the leader has not run, and no counter expires.
+	ClockStep time.Duration
 }
 
 // Comparison raises Stream.ComparedEnd and Stream.UnverifiedEnd.
