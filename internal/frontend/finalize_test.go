@@ -262,3 +262,22 @@ func TestEntryInFlightDoesNotOutliveADeactivation(t *testing.T) {
 		node.waitForOrder(order, expected)
 	}
 }
+
+func TestOnlyALaterPolicyMakesAnOrderInvalid(t *testing.T) {
+	first, second := startNodes(t, 1)
+	allowSuffixes := func(node *testNode, suffixes ...string) {
+		node.changeSettings(func(settings *Settings) {
+			settings.Policy = testutil.Must(profile.New(profile.Config{CAID: settings.CAs[0].ID, AllowedSuffixes: suffixes}))
+		})
+	}
+	owner := first.registerAccount(generateKey())
+	allowSuffixes(first, "test", "internal")
+	time.Sleep(time.Millisecond) // the resolution of an order's time
+	accepted, withdrawn := first.prepareOrder(owner, "a.internal"), first.prepareOrder(owner, "b.internal")
+	checkProblem(t, second.finalize(owner, accepted, generateKey()), acme.ServerInternal)
+	first.complete(owner, accepted)
+
+	allowSuffixes(first, "test")
+	checkProblem(t, first.finalize(owner, withdrawn, generateKey()), acme.RejectedIdentifier)
+	first.waitForOrder(withdrawn, acme.StatusInvalid)
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -73,6 +74,59 @@ func TestDivertedOrderUsesTheUsualAllowanceOnceItsShardHasReturned(t *testing.T)
 	node.waitForSecondShard(false)
 	node.complete(owner, second)
 	checkProblem(t, node.finalize(owner, third, generateKey()), acme.RateLimited)
+}
+
+func TestDivertedOrderHasNoSeparateAllowanceOnceItsShardHasReturned(t *testing.T) {
+	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	first, second := node.prepareOrder(owner, node.findName("a", 1)), node.prepareOrder(owner, node.findName("b", 1))
+	node.setSecondShard(node.shards[1])
+	node.waitForSecondShard(false)
+	node.complete(owner, first)
+	checkProblem(t, node.finalize(owner, second, generateKey()), acme.RateLimited)
+}
+
+// startNodeWithMovedName returns a frontend with limits of 2, and a name whose certificate is on the second shard, but that selects the third.
+func startNodeWithMovedName(t *testing.T) (node *testNode, owner *acmeclient.Account, name string) {
+	node = startLoneNode(t, 3, func(limits *quota.Limits) {
+		limits.CertificatesPerDomain = quota.Limit{Count: 2, PeriodHours: 24}
+		limits.OrdersPerAccount = limits.CertificatesPerDomain
+	})
+	for index := 0; ; index++ {
+		name = fmt.Sprint("a", index, ".site.test")
+		if placement := shardapi.PlaceByName(acme.Identifier{Value: name}); placement.SelectShard(2) == 1 && placement.SelectShard(3) == 2 {
+			break
+		}
+	}
+	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
+	owner = node.registerAccount(generateKey())
+	node.obtain(owner, name)
+	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 3 })
+	return node, owner, name
+}
+
+func TestRenewalIsNotChargedWhileItsFormerShardFails(t *testing.T) {
+	t.Run("failover", func(t *testing.T) {
+		node, owner, name := startNodeWithMovedName(t)
+		node.shards[1].interceptOnce(shardapi.GetControl.ID(), func(func() ([]byte, error)) ([]byte, error) { return nil, rpc.ErrUnavailable })
+		checkProblem(t, node.postOrder(owner, newOrderRequest(name)), acme.ServerInternal)
+		node.obtain(owner, name)
+		node.obtain(owner, "new.site.test")
+	})
+	t.Run("outage", func(t *testing.T) {
+		node, owner, name := startNodeWithMovedName(t)
+		setSecondShard := func(caller rpc.Caller, expectedDown bool) {
+			node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{node.shards[0], caller, node.shards[2]} })
+			node.waitForSecondShard(expectedDown)
+		}
+		setSecondShard(unavailableCaller{}, true)
+		order := node.prepareOrder(owner, name)
+		setSecondShard(node.shards[1], false)
+		node.complete(owner, order)
+		node.obtain(owner, "new.site.test")
+	})
 }
 
 func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {

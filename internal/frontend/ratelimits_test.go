@@ -1,6 +1,9 @@
 package frontend
 
 import (
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/call"
+	"heliotrope.example/mtca/internal/frontend/orders"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -264,4 +268,40 @@ func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
 		t.Fatalf("the first attempt was rejected by %s", rejection.Kind)
 	}
 	node.complete(owner, order)
+}
+
+func TestSlowFinalizationBeyondALimitKeepsItsOrder(t *testing.T) {
+	for expectedStatus, isReachedBeforeRequest := range map[acme.Status]bool{acme.StatusReady: true, acme.StatusProcessing: false} {
+		t.Run(string(expectedStatus), func(t *testing.T) {
+			first, second := startNodes(t, 1, func(settings *Settings) {
+				settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+			})
+			owner := first.registerAccount(generateKey())
+			order, other := first.prepareOrder(owner, "a.site.test"), second.prepareOrder(owner, "b.site.test")
+			getStatus := func() acme.Status {
+				return testutil.Must(shardapi.GetOrder.Call(first.view.GetShard(0), &shardapi.OrderRequest{ID: getOrderID(order)}, time.Minute)).State.CurrentStatus()
+			}
+			if isReachedBeforeRequest {
+				second.complete(owner, other)
+			}
+			first.setValidator(scriptedValidator{checkCAA: func() {
+				time.Sleep(2 * orders.SlowCheckDelay)
+				for !isReachedBeforeRequest && getStatus() == acme.StatusReady {
+					time.Sleep(10 * time.Millisecond)
+				}
+				if err := second.finalize(owner, other, generateKey()); err != nil {
+					t.Error(err)
+				}
+			}})
+			// The start time keeps the long poll from ending before the check.
+			ctx := &call.Context{StartTime: time.Now().Add(time.Minute), AccountID: new(testutil.Must(shardapi.ParseAccountReference(owner.URL))), Admission: first.controller}
+			csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.site.test"}}, generateKey()))
+			signer := testutil.Must(first.store.FetchByReference(owner.URL))
+			_, err := first.orderHandler.service.Finalize(ctx, signer, getOrderID(order), base64.RawURLEncoding.EncodeToString(csr))
+			checkProblem(t, err, acme.RateLimited)
+			if seconds, status := toProblem(err).RetryAfterSeconds, getStatus(); seconds == 0 || status != expectedStatus {
+				t.Errorf("Retry-After is %d and the order is %s, expected a delay and %s", seconds, status, expectedStatus)
+			}
+		})
+	}
 }

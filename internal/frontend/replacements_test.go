@@ -119,7 +119,7 @@ func TestSearchForAPrecedentEndsWithTheRequest(t *testing.T) {
 	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{recorder} })
 	const remaining = cluster.OptionalShardTimeout / 10
 	ctx := &call.Context{StartTime: time.Now().Add(remaining - call.ResponseTimeout)}
-	_, _ = node.view.FetchOptionalControl(ctx, []uint16{0}, new(shardapi.ControlRequest), func(*shardapi.ControlReply) bool { return false })
+	_, _ = node.view.FetchControlFrom(ctx, []uint16{0}, new(shardapi.ControlRequest), func(*shardapi.ControlReply) bool { return false })
 	if timeout := <-recorder.timeouts; timeout > remaining {
 		t.Errorf("the timeout is %v, expected at most %v", timeout, remaining)
 	}

@@ -44,6 +44,15 @@ func (p *Policy) CheckIdentifiers(profileName string, identifiers []acme.Identif
 	return normalized, nil
 }
 
+// IsIdentifierBlocked reports whether a blocklist or a rule forbids a normalized identifier.
+func (p *Policy) IsIdentifierBlocked(identifier acme.Identifier) bool {
+	if address, err := netip.ParseAddr(identifier.Value); err == nil {
+		return p.blockedNames.containsAddress(address) || p.addedNames.containsAddress(address)
+	}
+	base, wildcard := identifier.SplitWildcard()
+	return p.blockedNames.containsName(base.Value, wildcard) || p.addedNames.containsName(base.Value, wildcard)
+}
+
 func (p *Policy) checkEachIdentifier(identifiers []acme.Identifier) *acme.Problem {
 	var problems []*acme.Problem
 	for _, identifier := range identifiers {

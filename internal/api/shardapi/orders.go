@@ -50,7 +50,7 @@ type Order struct {
 	OverrideID uint64
 	// Era is the number of times that the shard had set its time back when it created the order.
 	Era uint32
-	// IsDiverted means that the shard which its names select was down, so Renewal may be wrongly false.
+	// IsDiverted means that a shard which its names select, or once selected, was down, so Renewal may be wrongly false.
 	IsDiverted bool
 	// WorkingShards lists the shards among which that of a diverted order was selected.
 	WorkingShards []uint16
@@ -209,7 +209,7 @@ func (s *OrderState) DescribeRejection() *acme.Problem {
 	switch cause := s.Finalization.Problem; {
 	case cause == nil:
 		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", s.CurrentStatus())
-	case cause.Status >= http.StatusInternalServerError:
+	case cause.Status >= http.StatusInternalServerError || cause.Type == acme.RateLimited: // These would ask the client to retry.
 		return acme.NewProblem(acme.OrderNotReady, "order is invalid: %s", cause.Detail)
 	default:
 		return cause

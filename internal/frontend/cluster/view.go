@@ -57,6 +57,8 @@ type Snapshot struct {
 	Routes  []*routing.Route // for Shards
 	Issuers []Issuer         // for CAs
 	Quota   quota.Settings   // with Routes as its shards
+	// LoadTime is the wall-clock time of the Reload that applied Settings.
+	LoadTime time.Time
 	// IsSuspended is set by View.Suspend.
 	IsSuspended bool
 
@@ -128,7 +130,7 @@ func (v *View) Reload(settings Settings) error {
 		limits.Shards = append(limits.Shards, route)
 	}
 	return v.update(func(configured *Snapshot, _ *shardapi.RuleList) {
-		*configured = Snapshot{Settings: settings, Quota: limits, Routes: routes, Issuers: v.newIssuers(settings.CAs, caRoutes, configured.Issuers)}
+		*configured = Snapshot{Settings: settings, LoadTime: v.Now(), Quota: limits, Routes: routes, Issuers: v.newIssuers(settings.CAs, caRoutes, configured.Issuers)}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -24,37 +25,73 @@ var errLateEntry = fmt.Errorf("%w: the entry did not reach the shard's leader wi
 type commitFunc func(charges []shardapi.QuotaRequest, exemption shardapi.Exemption) (reply *shardapi.OrderReply, isCounted bool, err error)
 
 // commitWithinLimits calls commit unless a rate limit rejects the certificate of order, which may have been created long before
-// that limit was reached. Before it reports a rejection, it looks for an exemption that has arisen since.
-func (f *finalizer) commitWithinLimits(ctx *call.Context, signer *accounts.Account, order *shardapi.Order, commit commitFunc) (*shardapi.OrderReply, error) {
+// that limit was reached.
+func (f *finalizer) commitWithinLimits(ctx *call.Context, signer *accounts.Account, order *shardapi.Order, commit commitFunc) (reply *shardapi.OrderReply, err error) {
+	err = f.applyLimits(ctx, signer, order, func(event *quota.Event, exemption shardapi.Exemption) (*quota.Rejection, error) {
+		rejection, err := event.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
+		if rejection != nil || err != nil {
+			event.Refund()
+			return rejection, err
+		}
+		current, isCounted, err := commit(event.ListOwnQuotaRequests(), exemption)
+		if !isCounted {
+			event.Refund()
+		}
+		if err == nil && current.Denial != nil {
+			return event.DescribeRejection(current.Denial.Rejection), nil
+		}
+		reply = current
+		return nil, err
+	})
+	return reply, err
+}
+
+// findReachedLimit returns the problem of a rate limit that would reject the certificate of order now, if it finds one within timeout.
+func (f *finalizer) findReachedLimit(signer *accounts.Account, order *shardapi.Order, timeout time.Duration) *acme.Problem {
+	ctx := &call.Context{StartTime: time.Now().Add(timeout - call.ResponseTimeout)}
+	return findRateLimitProblem(f.applyLimits(ctx, signer, order, func(event *quota.Event, _ shardapi.Exemption) (*quota.Rejection, error) {
+		return event.Check(ctx.GetTimeout())
+	}))
+}
+
+// findRateLimitProblem returns err if it is the problem of a rate limit, or else nil.
+func findRateLimitProblem(err error) *acme.Problem {
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited {
+		return problem
+	}
+	return nil
+}
+
+// applyLimits calls attempt with the event of the certificate of order. Before it reports a rejection, it looks for an exemption
+// that has arisen since the order's creation, and attempts that.
+func (f *finalizer) applyLimits(
+	ctx *call.Context, signer *accounts.Account, order *shardapi.Order, attempt func(*quota.Event, shardapi.Exemption) (*quota.Rejection, error),
+) error {
 	exemption := selectInitialExemption(order)
 	for hasSearched := false; ; {
-		event := f.view.Limiter.NewCertificate(order, signer.URL, exemption, order.IsDiverted && !hasSearched)
-		rejection, err := event.ApplyRemote(shardapi.ExemptionNone, ctx.GetTimeout())
-		if rejection == nil && err == nil {
-			reply, isCounted, err := commit(event.ListOwnQuotaRequests(), exemption)
-			if !isCounted {
-				event.Refund()
-			}
-			if err != nil || reply.Denial == nil {
-				return reply, err
-			}
-			rejection = event.DescribeRejection(reply.Denial.Rejection)
+		var mayBeRenewal bool
+		var rejection *quota.Rejection
+		var err error
+		if order.IsDiverted && exemption == shardapi.ExemptionNone && !hasSearched {
+			exemption, mayBeRenewal, err = f.renewals.repeatSearch(ctx, order)
 		}
-		event.Refund()
+		if err == nil {
+			rejection, err = attempt(f.view.Limiter.NewCertificate(order, signer.URL, exemption, mayBeRenewal), exemption)
+		}
 		switch {
 		case errors.Is(err, quota.ErrShardDown):
 			continue
-		case err != nil:
-			return nil, err
+		case rejection == nil:
+			return err
 		case hasSearched:
-			return nil, rejection.Problem
+			return rejection.Problem
 		}
 		found, err := f.renewals.findLateExemption(ctx, order, rejection)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if found == shardapi.ExemptionNone && (!order.IsDiverted || !exemptsRenewals(rejection)) {
-			return nil, rejection.Problem
+		if found == shardapi.ExemptionNone && (!mayBeRenewal || !exemptsRenewals(rejection)) {
+			return rejection.Problem
 		}
 		exemption = max(exemption, found)
 		hasSearched = true
@@ -130,6 +167,10 @@ func (f *finalizer) prepareIssuance(
 			f.logger.Error("building a log entry failed", "order", order.ID, "error", err)
 			problem := acme.NewProblem(acme.ServerInternal, "the CA could not build a conforming certificate for this order")
 			return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+		}
+		// Another frontend has accepted the order after this one loaded its files, so those may be the outdated ones.
+		if err != nil && settings.LoadTime.Before(order.ID.CreatedAt()) && !slices.ContainsFunc(order.Identifiers, ca.Policy.IsIdentifierBlocked) {
+			err = call.NewUnavailable("this server has not loaded the policy that accepted the order: " + err.Error())
 		}
 	}
 	// A suspension can end, and a poll then resumes the finalization.

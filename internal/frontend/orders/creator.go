@@ -78,15 +78,17 @@ func (c *creator) storeOrderWithinLimits(ctx *call.Context, signer *accounts.Acc
 func (c *creator) storeOrderWithAttempts(ctx *call.Context, signer *accounts.Account, order *shardapi.Order, replaced replacedCertificate, attempts []shardapi.QuotaRequest) (*shardapi.OrderReply, error) {
 	precedent := shardapi.PrecedentNone
 	hasAskedAll := false
-	formerShards := c.renewals.listFormerShards(order, c.view.Load())
 	for {
-		event, limits := c.view.Limiter.NewOrder(order, signer.URL, order.IsDiverted && !hasAskedAll)
+		var formerShards []uint16
+		if order.IsDiverted = false; !hasAskedAll && precedent == shardapi.PrecedentNone {
+			formerShards, order.IsDiverted = c.renewals.listFormerShards(order, c.view.Load())
+		}
+		event, limits := c.view.Limiter.NewOrder(order, signer.URL, order.IsDiverted)
 		limits.Precedent = precedent
 		limits.Replacement = replaced.exemption
 		limits.ReplacementAttempts = attempts
 		reply, rejection, err := c.attemptOrder(ctx, event, &shardapi.CreateOrderRequest{Order: *order, Limits: limits}, replaced, formerShards)
 		precedent = limits.Precedent
-		formerShards = nil
 		switch {
 		case errors.Is(err, quota.ErrShardDown):
 		case rejection == nil:
@@ -131,7 +133,10 @@ func (c *creator) attemptOrder(
 		}
 		exemption := reply.Denial.Exemption
 		if limits.RequiresPrecedent && !reply.Denial.HasPrecedent {
-			limits.Precedent = c.renewals.findPrecedentOn(ctx, formerShards, &request.Order)
+			if limits.Precedent, err = c.renewals.findPrecedentOn(ctx, formerShards, &request.Order); err != nil {
+				event.Refund()
+				return nil, nil, err
+			}
 			limits.RequiresPrecedent = false
 			if limits.Precedent != shardapi.PrecedentNone {
 				continue

@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -153,6 +153,7 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	fail := func(problem *acme.Problem) (*reply, error) {
 		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, call.CommitTimeout)
 	}
+	var isCommitting atomic.Bool
 	labelCount := 0
 	for _, identifier := range state.Order.Identifiers {
 		labelCount += strings.Count(identifier.Value, ".") + 1
@@ -161,6 +162,13 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 		isResumed: requestTime.IsZero(), fail: fail, lookupCount: labelCount,
 		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
+			startTime := time.Now()
+			if !isCommitting.Load() { // A rate limit leaves a ready order ready, but makes a processing one invalid.
+				if problem := f.findReachedLimit(signer, &state.Order, min(timeout/2, cluster.OptionalShardTimeout)); problem != nil {
+					return nil, problem
+				}
+			}
+			timeout -= time.Since(startTime)
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
 		},
 		reserve: func(*call.Context) (*quota.Event, error) { return new(quota.Event), nil }, // The limits apply at the commit.
@@ -188,8 +196,9 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 				return current, isCounted, err
 			}
 			return func() (*reply, error) {
+				isCommitting.Store(true)
 				current, err := f.commitWithinLimits(&call.Context{StartTime: time.Now()}, signer, &state.Order, commit)
-				if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && requestTime.IsZero() {
+				if problem := findRateLimitProblem(err); problem != nil && requestTime.IsZero() {
 					return fail(problem) // No response to a poll can report it.
 				}
 				return current, err

@@ -2,11 +2,9 @@ package orders
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/certificates"
@@ -38,26 +36,42 @@ func showsOwnPrecedent(control *shardapi.ControlReply) bool {
 
 // fetchPrecedent asks all shards for a precedent of order. It returns an error only without one.
 func (r *renewalPolicy) fetchPrecedent(ctx *call.Context, order *shardapi.Order) (shardapi.Precedent, error) {
-	control, err := r.view.FetchControl(ctx, order.Account, order.Identifiers, showsOwnPrecedent)
+	return selectPrecedent(r.view.FetchControl(ctx, order.Account, order.Identifiers, showsOwnPrecedent))
+}
+
+func selectPrecedent(control *shardapi.ControlReply, err error) (shardapi.Precedent, error) {
 	if control.Precedent != shardapi.PrecedentNone {
 		err = nil
 	}
 	return control.Precedent, err
 }
 
-// findPrecedentOn returns the highest precedent of order that shards report in time.
-func (r *renewalPolicy) findPrecedentOn(ctx *call.Context, shards []uint16, order *shardapi.Order) shardapi.Precedent {
-	// After an error the order is charged, and all shards are asked before it is rejected.
-	control, _ := r.view.FetchOptionalControl(ctx, shards, &shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, showsOwnPrecedent)
-	return control.Precedent
+// findPrecedentOn returns the highest precedent of order on shards, which must not count as down. It outlasts their failovers, and
+// returns an error only without a precedent.
+func (r *renewalPolicy) findPrecedentOn(ctx *call.Context, shards []uint16, order *shardapi.Order) (shardapi.Precedent, error) {
+	return selectPrecedent(r.view.FetchControlFrom(ctx, shards, &shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, showsOwnPrecedent))
+}
+
+// repeatSearch searches the former shards of an order with IsDiverted. mayBeRenewal means that one of them is still down.
+func (r *renewalPolicy) repeatSearch(ctx *call.Context, order *shardapi.Order) (_ shardapi.Exemption, mayBeRenewal bool, _ error) {
+	shards, isAnyDown := r.listFormerShards(order, r.view.Load())
+	precedent, err := r.findPrecedentOn(ctx, shards, order)
+	if precedent != shardapi.PrecedentNone {
+		return shardapi.ExemptionIssuedNames, false, nil
+	}
+	return shardapi.ExemptionNone, isAnyDown, err
 }
 
 // listFormerShards returns the other shards that may have orders for order's names: from before shards were added, from while some
-// were down, or from before the upgrade to format version 3.
-func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluster.Snapshot) (shards []uint16) {
+// were down, or from before the upgrade to format version 3. isAnyDown means that it has omitted one that counts as down.
+func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluster.Snapshot) (shards []uint16, isAnyDown bool) {
 	addShards := func(placement shardapi.Placement, mayHaveOrders func(*routing.Route) bool) {
 		addShard := func(shard uint16) {
-			if route := settings.Routes[shard]; shard != order.ID.Shard() && !slices.Contains(shards, shard) && !route.IsDown() && mayHaveOrders(route) {
+			switch route := settings.Routes[shard]; {
+			case shard == order.ID.Shard() || slices.Contains(shards, shard) || !mayHaveOrders(route):
+			case route.IsDown():
+				isAnyDown = true
+			default:
 				shards = append(shards, shard)
 			}
 		}
@@ -77,7 +91,7 @@ func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluste
 	if slices.ContainsFunc(settings.Routes, (*routing.Route).MayHaveOrdersPlacedByAccount) {
 		addShards(shardapi.PlaceByAccount(order.Account, order.Identifiers[0]), (*routing.Route).MayHaveOrdersPlacedByAccount)
 	}
-	return shards
+	return shards, isAnyDown
 }
 
 // replacedCertificate describes the certificate in the "replaces" field of an order. It is zero without that field.
@@ -104,7 +118,7 @@ func (r *replacedCertificate) getShard() uint16 {
 
 // checkRejection returns err, unless that is a rate limit which a revocation or window that the readers have missed would lift.
 func (r *replacedCertificate) checkRejection(err error) error {
-	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && r.record != nil && r.record.Status.IsStale {
+	if findRateLimitProblem(err) != nil && r.record != nil && r.record.Status.IsStale {
 		return certificates.ErrStaleStatus
 	}
 	return err

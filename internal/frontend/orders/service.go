@@ -139,7 +139,6 @@ func (s *Service) Create(ctx *call.Context, signer *accounts.Account, request *a
 	createdAt := s.view.Now().Add(-time.Since(ctx.StartTime)) // The wait for admission counts as latency.
 	shard, working := settings.Quota.SelectShard(shardapi.PlaceByName(identifiers[0]), settings.OrderShardCount)
 	order.ID = shardapi.NewOrderID(shard, createdAt)
-	order.IsDiverted = working != nil
 	order.WorkingShards = working
 	if err := s.view.CheckIssuer(settings, &order); err != nil {
 		return nil, err
@@ -220,10 +219,10 @@ func (s *Service) Finalize(ctx *call.Context, signer *accounts.Account, id shard
 	}
 	if waitForJob != nil {
 		reply, err := waitForJob()
-		if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited {
+		if problem := findRateLimitProblem(err); problem != nil {
 			// The certificate that reached the limit may be that of this order.
 			reply, err = s.Fetch(ctx, shardapi.OrderRequest{ID: id})
-			if err == nil && reply.State.CurrentStatus() == acme.StatusReady {
+			if err == nil && reply.State.CurrentStatus() != acme.StatusInvalid && reply.State.Finalization.Stage < shardapi.FinalizationSequenced {
 				return nil, problem
 			}
 		}

@@ -18,12 +18,12 @@ const (
 	NoShard = math.MaxUint16
 	// refundTimeout outlasts a change of leader.
 	refundTimeout = 10 * time.Second
-	// outageCheckInterval is the time after which an event notices that its shard has begun to count as down.
-	outageCheckInterval = 250 * time.Millisecond
+	// OutageCheckInterval is the time after which an event notices that its shard has begun to count as down.
+	OutageCheckInterval = 250 * time.Millisecond
 )
 
 // ErrShardDown means that a shard has begun to count as down since the event was created. A new event avoids it.
-var ErrShardDown = fmt.Errorf("%w: the shard of a rate limit's counter is down", rpc.ErrUnavailable)
+var ErrShardDown = fmt.Errorf("%w: a shard that a rate limit depends on is down", rpc.ErrUnavailable)
 
 var errTimeout = fmt.Errorf("%w: the shard of a rate limit's counter has not responded in time", rpc.ErrUnavailable)
 
@@ -135,6 +135,15 @@ func (e *Event) ApplyRemote(exemption shardapi.Exemption, timeout time.Duration)
 	return e.callWithQuotaRequests(writes, true, deadline)
 }
 
+// Check returns the rejection that the event would get now from the counters of any shard, and counts nothing.
+func (e *Event) Check(timeout time.Duration) (*Rejection, error) {
+	var checks []*quotaRequest
+	for i := range e.quotaRequests {
+		checks = append(checks, &e.quotaRequests[i])
+	}
+	return e.callWithQuotaRequests(checks, false, time.Now().Add(timeout))
+}
+
 func hasSeveralShards(quotaRequests []*quotaRequest) bool {
 	return slices.ContainsFunc(quotaRequests, func(d *quotaRequest) bool { return d.shard != quotaRequests[0].shard })
 }
@@ -143,7 +152,7 @@ func hasSeveralShards(quotaRequests []*quotaRequest) bool {
 func (e *Event) sendQuotaRequests(quotaRequests []*quotaRequest, isWrite bool, deadline time.Time, done func(*shardapi.Rejection, error)) (shardCount int) {
 	slices.SortStableFunc(quotaRequests, func(a, b *quotaRequest) int { return cmp.Compare(a.shard, b.shard) })
 	for ; len(quotaRequests) > 0; shardCount++ {
-		shard, event := quotaRequests[0].shard, shardapi.Event{ID: e.id, Job: e.job}
+		shard, event := quotaRequests[0].shard, shardapi.Event{ID: e.id, Job: e.job, TracksJobs: true}
 		for ; len(quotaRequests) > 0 && quotaRequests[0].shard == shard; quotaRequests = quotaRequests[1:] {
 			event.QuotaRequests = append(event.QuotaRequests, quotaRequests[0].QuotaRequest)
 		}
@@ -168,7 +177,7 @@ func (e *Event) callWithQuotaRequests(quotaRequests []*quotaRequest, isWrite boo
 	results := make(chan result, len(quotaRequests))
 	pendingCount := e.sendQuotaRequests(quotaRequests, isWrite, deadline, func(rejection *shardapi.Rejection, err error) { results <- result{rejection, err} })
 	var merged result
-	timer := time.NewTimer(min(outageCheckInterval, time.Until(deadline)))
+	timer := time.NewTimer(min(OutageCheckInterval, time.Until(deadline)))
 	defer timer.Stop()
 	for pendingCount > 0 {
 		select {
@@ -183,7 +192,7 @@ func (e *Event) callWithQuotaRequests(quotaRequests []*quotaRequest, isWrite boo
 			if remaining <= 0 || e.hasLostShard(quotaRequests) {
 				pendingCount, merged.err = 0, errTimeout
 			}
-			timer.Reset(min(outageCheckInterval, remaining))
+			timer.Reset(min(OutageCheckInterval, remaining))
 		}
 	}
 	switch {

@@ -80,7 +80,7 @@ func TestWaitingEventMovesOnceItsShardCountsAsDown(t *testing.T) {
 		own.isUnresponsive.Store(true)
 		time.AfterFunc(2*time.Second, func() { own.isDown.Store(true) })
 		startTime := time.Now()
-		if err := charge(5 * time.Second); !errors.Is(err, ErrShardDown) || time.Since(startTime) > 2*time.Second+outageCheckInterval {
+		if err := charge(5 * time.Second); !errors.Is(err, ErrShardDown) || time.Since(startTime) > 2*time.Second+OutageCheckInterval {
 			t.Fatalf("the error is %v after %v, expected ErrShardDown after 2s", err, time.Since(startTime))
 		}
 		if err := charge(time.Second); err != nil || other.lastKey.Load() != ^own.lastKey.Load() {
@@ -121,7 +121,7 @@ func TestEventBehindASlowCallEndsAtItsDeadline(t *testing.T) {
 		charge, own, _ := newTestLimiter()
 		own.isUnresponsive.Store(true)
 		waitForSlowCalls := occupyQueue(charge, time.Minute)
-		for _, timeout := range []time.Duration{-time.Second, outageCheckInterval / 2, outageCheckInterval * 3 / 2} {
+		for _, timeout := range []time.Duration{-time.Second, OutageCheckInterval / 2, OutageCheckInterval * 3 / 2} {
 			startTime := time.Now()
 			if err := charge(timeout); !errors.Is(err, rpc.ErrUnavailable) || time.Since(startTime) != max(timeout, 0) {
 				t.Errorf("with a timeout of %v, the error after %v is %v, expected ErrUnavailable", timeout, time.Since(startTime), err)

@@ -1,0 +1,12 @@
+# A failover charged renewals to the domain
+
+**Found by** an independent test of orders and rate limits (model-labelled). After a shard was added, renewals were ordered while the leader of their former shard was paused for 2 s. A new name then got 429 for 21 hours.
+
+**Cause.** The search for a precedent ignored a former shard that did not respond within 1 s, or that was down.
+
+**Fix.** The search waits for a former shard until that counts as down. The order is then treated like a diverted one, and its finalization repeats the search. Marking the order after 1 s
+would have kept the response fast, but `orders_per_account` is charged at once: a failover would have either charged renewals or opened the second allowance.
+
+**Cost.** An order that its own shard does not know as a renewal now waits for a slow former shard, and gets 503 after 5.5 s. The finalization of a diverted order has one more read.
+
+**Test.** `TestRenewalIsNotChargedWhileItsFormerShardFails`.

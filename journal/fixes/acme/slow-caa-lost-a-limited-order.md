@@ -1,0 +1,12 @@
+# A 429 after a slow CAA check had no Retry-After, and lost its order
+
+**Found by** an independent check of recorded histories (model-labelled), with a CAA lookup of 0.8 s.
+
+**Cause.** After 0.5 s the order became `processing`. The request then dropped the limit's problem and resumed the job, which stored the problem as final, without its delay.
+
+**Fix.** The limits are checked before `processing` is stored, so a limit that is reached leaves the order `ready`. If it is reached later, the request returns its own problem, and the order
+stays `processing` until a later request resumes it. Finalizing an order that a limit has made invalid gives `orderNotReady`, since no retry can help.
+
+**Cost.** A finalization whose CAA check takes over 0.5 s reads its counters once more.
+
+**Test.** `TestSlowFinalizationBeyondALimitKeepsItsOrder`.
