@@ -22,7 +22,7 @@ Evidence of the CA's own fault no longer decides single timeouts. It matters onl
 | A slow site at the end of the period | The first attempt keeps 5.5 s for each step, up to 40 s. | One deadline for everything: it fails a healthy site with four responses of 5 s. |
 | What ends an outage's excuse? | The check returns a local failure, and a poll starts a new period. | Extending the period in memory: an outage of minutes would hold every order of the storm. |
 | The probe | One random name a second. After a failure 8 names, of which most must fail. | One failed probe, as before: a few silent root name servers excused every failure. All 8 failing: an overloaded resolver answers some. |
-| Perspectives | One attempt each after 10.5 s. If a quorum passes, the challenge stays open. | Not asking. The price of asking is that a site which blocks only the frontend gets no final answer. |
+| Perspectives | One attempt each after 10.5 s. If a quorum passes, the challenge stays open. | Not asking. The price of asking is that a site which blocks only the frontend gets its final answer [later](fixes/validation/blocked-frontend-got-no-result.md). |
 | The error of RFC 8555, Section 8.2 | From the job in memory, on polls only. | Storing it costs a write for each attempt. instant-acme treats an error in the response to the challenge request as final (its pull request 101; read, not run). |
 
 ## Broken sites must not use up the slots

@@ -17,6 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/orders"
 	"heliotrope.example/mtca/internal/profile"
@@ -280,4 +281,45 @@ func TestOnlyALaterPolicyMakesAnOrderInvalid(t *testing.T) {
 	allowSuffixes(first, "test")
 	checkProblem(t, first.finalize(owner, withdrawn, generateKey()), acme.RejectedIdentifier)
 	first.waitForOrder(withdrawn, acme.StatusInvalid)
+}
+
+// blockedPathValidator fails every check as one that passes only at the perspectives.
+type blockedPathValidator struct{}
+
+func (blockedPathValidator) Validate(context.Context, validation.Request) ([]byte, *acme.Problem) {
+	problem := call.NewUnavailable("only the perspectives reach the site")
+	problem.Subproblems = []*acme.Problem{acme.NewProblem(acme.DNS, "timeout")}
+	return nil, problem
+}
+
+func (v blockedPathValidator) CheckCAA(ctx context.Context, _ string, _ []validation.CAAName) ([]byte, *acme.Problem) {
+	return v.Validate(ctx, validation.Request{})
+}
+
+// laterClock is ahead by validation.MaxPathOutage.
+type laterClock struct{ eventloop.SystemClock }
+
+func (laterClock) Now() time.Time { return time.Now().Add(validation.MaxPathOutage) }
+
+func TestCheckThatPassesOnlyAtThePerspectivesBecomesFinalAtAnyFrontend(t *testing.T) {
+	first, later := startConfiguredNodes(t, 1, func(config *Config, _ []rpc.Caller) {
+		if config.Number == 1 {
+			config.Clock = laterClock{}
+		}
+	})
+	owner := first.registerAccount(generateKey())
+	finalized, validated := first.prepareOrder(owner, "a.test"), first.createOrder(owner, newOrderRequest("b.test"))
+	first.setValidator(blockedPathValidator{})
+	later.setValidator(blockedPathValidator{})
+	testutil.RequireNoError(t, first.finalize(owner, finalized, generateKey()))
+	testutil.RequireNoError(t, first.post(owner, first.findChallenge(owner, validated.Authorizations[0], acme.ChallengeHTTP01).URL, struct{}{}, nil))
+	for _, url := range []string{finalized.URL, validated.URL} {
+		var order acme.Order
+		if err := first.post(owner, url, nil, &order); err != nil || order.Status == acme.StatusInvalid {
+			t.Fatalf("the first poll of the order for %v gives %s and the error %v, expected an open order", order.Identifiers, order.Status, err)
+		}
+		if err := later.post(owner, url, nil, &order); err != nil || order.Status != acme.StatusInvalid || order.Error.Type != acme.DNS {
+			t.Errorf("the later poll of the order for %v gives %s with %v and the error %v, expected invalid by the timeout", order.Identifiers, order.Status, order.Error, err)
+		}
+	}
 }

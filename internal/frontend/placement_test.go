@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math/big"
 	"testing"
@@ -134,6 +135,23 @@ func TestRenewalIsNotChargedAfterAShardIsAdded(t *testing.T) {
 	node.obtain(owner, name)
 	node.obtain(owner, "new.site.test")
 	checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+}
+
+func TestRenewalIsNotChargedAfterItsShardReturnsToStandby(t *testing.T) {
+	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 2, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	name := node.findName("a", 1)
+	node.obtain(owner, name)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		node.createOrder(owner, newOrderRequest(name)) // This advances the shard's time.
+		if node.view.Load().Routes[1].GetOrderAge() == 0 {
+			return errors.New("no probe has reported the shard's orders")
+		}
+		return nil
+	})
+	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 1 })
+	node.obtain(owner, name)
+	node.obtain(owner, "new.site.test")
 }
 
 func TestRevocationLoopEndsAtTheNameSetLimit(t *testing.T) {

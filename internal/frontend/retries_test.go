@@ -154,7 +154,7 @@ func TestDelayedPollSeesTheResultOfAnotherFrontend(t *testing.T) {
 	}
 }
 
-// Each broken site has another client, so that no share limits them. One starts each second, and would occupy its slot for 17 s.
+// Each broken site has another client, so that no share limits them. One starts each second, and would occupy its slot for 18 s.
 func TestBrokenSitesOfManyClientsDelayNoHealthySite(t *testing.T) {
 	runWithRetries(t, func(t *testing.T, subscriber *testAccount, _ *validationShard) {
 		var clients sync.WaitGroup

@@ -142,9 +142,19 @@ func (c *check) getStepTimeout() time.Duration {
 	return min(timeout, c.config.ResponseTimeout)
 }
 
+// getLastAttemptDelay returns the time until the last attempt is due, and whether a retry in progress precedes that.
+func (c *check) getLastAttemptDelay() (_ time.Duration, isAhead bool) {
+	delay := time.Until(c.deadline) - lastAttemptTimeout
+	return delay, c.isRetry && delay > 0
+}
+
 // startLookup asks for controls only after the fault horizon, so a check that passes sooner sends none.
 func (c *check) startLookup(question resolver.Question) *resolver.Lookup {
-	return c.resolver.StartWithControls(question, c.getFaultHorizon())
+	lookup := c.resolver.StartWithControls(question, c.getFaultHorizon())
+	if delay, isAhead := c.getLastAttemptDelay(); isAhead && delay < c.config.ResponseTimeout {
+		time.AfterFunc(delay, func() { c.resolver.Repeat(lookup) })
+	}
+	return lookup
 }
 
 // waitForLookup reports whether lookup finishes by deadline.

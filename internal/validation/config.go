@@ -21,7 +21,7 @@ const (
 	DefaultMaxConcurrent   = 16384
 	DefaultResponseTimeout = 10 * time.Second
 	// DefaultRetryPeriod leaves time to store a failure and for the client to poll it within 20 s.
-	DefaultRetryPeriod = 17 * time.Second
+	DefaultRetryPeriod = 17800 * time.Millisecond
 )
 
 // Config contains the settings of a Validator. Only Resolvers and CAAIdentities are required.

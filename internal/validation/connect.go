@@ -80,7 +80,15 @@ func (c *check) dialAddress(address netip.AddrPort, hasFallback bool) (*subscrib
 	if hasFallback || c.isRetry {
 		timeout = min(timeout, shortDialTimeout)
 	}
+	delay, isAhead := c.getLastAttemptDelay()
+	isRepeated := isAhead && delay < timeout
+	if isRepeated {
+		timeout = delay
+	}
 	conn, err := c.config.Dial(c.ctx, address, timeout)
+	if isRepeated && !hasFallback && isTimeout(err) {
+		conn, err = c.config.Dial(c.ctx, address, c.getStepTimeout())
+	}
 	// For IPv6 the same error number means that this machine has no IPv6 address.
 	if errors.Is(err, syscall.EADDRNOTAVAIL) && address.Addr().Is4() {
 		err = errNoLocalPort
@@ -173,9 +181,13 @@ func newNetworkProblem(problemType acme.ProblemType, err error, format string, a
 	return acme.NewProblem(problemType, "%s: %s", fmt.Sprintf(format, arguments...), describeNetworkError(err))
 }
 
+func isTimeout(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
+}
+
 // describeNetworkError words err for a subscriber, without the CA's local addresses.
 func describeNetworkError(err error) string {
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+	if isTimeout(err) {
 		return "timeout (a firewall may be dropping the packets)"
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

@@ -15,8 +15,11 @@ const (
 	// The interval between the starts of two attempts doubles from firstRetryInterval to maxRetryInterval.
 	firstRetryInterval = 500 * time.Millisecond
 	maxRetryInterval   = 2 * time.Second
-	// lastAttemptTimeout is the time before the end of the retry period at which the last attempt is due.
-	lastAttemptTimeout = time.Second
+	// MaxPathOutage lets LimitPathOutage end a check with its third retry period, before stock clients stop polling.
+	MaxPathOutage = 45 * time.Second
+	// lastAttemptTimeout is the time before the end of the retry period at which the last attempt is due, and a step that still
+	// waits sends new packets. That is after an outage of 15 s that began while the site took 1 s to respond, and leaves the site another second.
+	lastAttemptTimeout = 1500 * time.Millisecond
 )
 
 // retry repeats an attempt that failed with problem, but not definitely (RFC 8555, Section 8.2).
@@ -46,7 +49,7 @@ func (c *check) retry(problem *acme.Problem) *acme.Problem {
 				c.evidence.recordQuorum(remote.perspectives, remote.results)
 			}
 			if !IsLocalFailure(reported) && remote != nil && remote.problem == nil {
-				return newLocalFailure("the check passes at the remote perspectives, but not at this server: %s", problem.Detail)
+				return newPathFailure(problem)
 			}
 			return reported
 		}
@@ -55,7 +58,10 @@ func (c *check) retry(problem *acme.Problem) *acme.Problem {
 		}
 
 		// The jitter spreads the retries of the checks that one outage failed together.
-		delay := min(time.Until(attemptStart.Add(interval-rand.N(interval/4))), time.Until(c.deadline)-lastAttemptTimeout)
+		delay := max(time.Until(attemptStart.Add(interval-rand.N(interval/4))), 0)
+		if lastDelay := time.Until(c.deadline) - lastAttemptTimeout; delay > lastDelay-lastAttemptTimeout { // A slow failure would delay the last attempt.
+			delay = lastDelay
+		}
 		if timeutil.Sleep(ctx, delay) != nil || ctx.Err() != nil {
 			return newLocalFailure("the check was interrupted after this failure: %s", reported.Detail)
 		}
@@ -70,6 +76,24 @@ func (c *check) retry(problem *acme.Problem) *acme.Problem {
 			problem = next
 		}
 	}
+}
+
+// newPathFailure returns the local failure of a check that passes only at the perspectives. It alone has a subproblem.
+func newPathFailure(cause *acme.Problem) *acme.Problem {
+	failure := newLocalFailure("the check passes at the remote perspectives, but not at this server: %s", cause.Detail)
+	failure.Subproblems = []*acme.Problem{cause}
+	return failure
+}
+
+// LimitPathOutage returns the result of a check that was first started age ago, and has now ended with problem, which may be nil. From
+// MaxPathOutage on, a site that only the perspectives reach is taken to block this server.
+func LimitPathOutage(problem *acme.Problem, age time.Duration) *acme.Problem {
+	if age < MaxPathOutage || !IsLocalFailure(problem) || len(problem.Subproblems) == 0 {
+		return problem
+	}
+	final := *problem.Subproblems[0]
+	final.Detail = problem.Detail
+	return &final
 }
 
 // getFaultHorizon returns the middle of the retry period. A fault of the CA before it leaves a site enough time for another attempt.

@@ -96,6 +96,31 @@ func TestShortOutageFailsNoHealthySite(t *testing.T) {
 	}
 }
 
+func TestOutageThatStartsDuringASlowResponseFailsNoSite(t *testing.T) {
+	t.Parallel()
+	const responseTime, outageDuration = time.Second, 15 * time.Second
+	for description, f := range partialFaults {
+		for start := time.Duration(0); start <= 2*roundTripTime+responseTime; start += roundTripTime / 2 {
+			simulate(t, func(t *testing.T) {
+				n, methods := &simulatedNetwork{faults: f.during(start, start+outageDuration)}, []string{methodHTTP, methodTLS}
+				if n.siteDelay = responseTime - roundTripTime; f.dialErr == nil {
+					n.siteDelay, n.dnsDelay, methods = 0, responseTime-roundTripTime, []string{methodHTTP, methodDNS, MethodCAA}
+				}
+				v := n.start(t, Config{})
+				var running sync.WaitGroup
+				for _, method := range methods {
+					running.Go(func() {
+						if problem, _ := v.runCheck(n, method, "a.test"); problem != nil {
+							t.Errorf("%s from %s, %s: %v", description, start, method, problem)
+						}
+					})
+				}
+				running.Wait()
+			})
+		}
+	}
+}
+
 // Each poll starts the check again after a local failure.
 func TestLongOutageOfTheUplinkOrResolverFailsNoHealthySite(t *testing.T) {
 	t.Parallel()
@@ -616,6 +641,23 @@ func TestOutagesWithPerspectives(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSiteThatBlocksOnlyTheFrontendFailsAfterMaxPathOutage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		for faultName, expected := range map[string]acme.ProblemType{"dropped connections": acme.Connection, "no route": acme.ServerInternal} {
+			f, isPartial := partialFaults[faultName]
+			if !isPartial {
+				f = evidentFaults[faultName]
+			}
+			perspectives := startPerspectives(t, Config{}, &simulatedNetwork{}, &simulatedNetwork{})
+			n := &simulatedNetwork{faults: f.during(0, forever)}
+			problem, duration := n.start(t, Config{Perspectives: perspectives}).runCheck(n, methodHTTP, "a.test")
+			if early, late := LimitPathOutage(problem, duration), LimitPathOutage(problem, MaxPathOutage); !IsLocalFailure(early) || late.Type != expected {
+				t.Errorf("%s: the results are %v and later %v, expected a local failure and later %s", faultName, early, late, expected)
+			}
+		}
+	})
 }
 
 // 20 sites that block the perspectives start each second, and would occupy 340 of their 200 slots.

@@ -1890,8 +1890,8 @@ func (z *FailureStreak) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finalization) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
 	// array header, size 2
@@ -1908,6 +1908,7 @@ func (z *Finalization) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Job))
+	o = msgp.AppendUint32(o, z.StartTime)
 	return
 }
 
@@ -2005,6 +2006,14 @@ func (z *Finalization) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartTime, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2025,7 +2034,7 @@ func (z *Finalization) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -2060,8 +2069,8 @@ func (z FinalizationStage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Issuance.MarshalMsg(o)
 	if err != nil {
@@ -2096,6 +2105,7 @@ func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.CAIndex)
+	o = msgp.AppendUint32(o, z.StartTime)
 	return
 }
 
@@ -2241,6 +2251,14 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartTime, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2271,7 +2289,7 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 	for za0001 := range z.Charges {
 		s += z.Charges[za0001].Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.Uint32Size
 	return
 }
 
@@ -5436,8 +5454,8 @@ func (z *Thumbprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendString(o, string(z.Type))
 	o = msgp.AppendInt64(o, z.Time)
@@ -5454,6 +5472,7 @@ func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Thumbprint)
 	o = msgp.AppendUint8(o, z.SkippedLabelCount)
 	o = msgp.AppendUint16(o, z.Shortening)
+	o = msgp.AppendUint32(o, z.StartTime)
 	return
 }
 
@@ -5553,6 +5572,14 @@ func (z *Validation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartTime, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5573,7 +5600,7 @@ func (z *Validation) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.Thumbprint) + msgp.Uint8Size + msgp.Uint16Size
+	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.Thumbprint) + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint32Size
 	return
 }
 

@@ -114,6 +114,8 @@ type FinalizeRequest struct {
 	Charges []QuotaRequest
 	// CAIndex selects the CA that the entry names as its issuer.
 	CAIndex int
+	// StartTime becomes that of the Finalization.
+	StartTime uint32
 }
 
 // IssuanceReply contains an issuance record, or nil if it does not exist.

@@ -109,6 +109,8 @@ type Validation struct {
 	SkippedLabelCount uint8
 	// Shortening is the number of seconds by which that record's persistUntil precedes the end of the SigningReserve, or 0.
 	Shortening uint16
+	// StartTime is in Unix seconds, and set in ValidationStarted.
+	StartTime uint32
 }
 
 // GetLifetimeStart returns the Unix time from which ValidationLifetime and ReusePeriod count after a successful validation.
@@ -174,6 +176,7 @@ type Finalization struct {
 	Position      Position      // in FinalizationSequenced
 	Problem       *acme.Problem // in FinalizationFailed
 	Job           JobID         // in FinalizationSequenced
+	StartTime     uint32        // in FinalizationStarted; Unix seconds
 }
 
 // OrderState is all that determines the status of an order.

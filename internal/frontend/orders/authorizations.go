@@ -161,6 +161,7 @@ func (a *Authorizations) newValidationJob(
 	address := ctx.Address
 	challengeType := started.Type
 	thumbprint := cmp.Or(started.Thumbprint, signer.EncodedThumbprint)
+	startTime := cmp.Or(started.StartTime, uint32(a.view.Now().Unix()))
 	lastFailure := new(atomic.Pointer[acme.Problem])
 	return job[reply]{
 		lastFailure: lastFailure,
@@ -170,7 +171,9 @@ func (a *Authorizations) newValidationJob(
 		},
 		key: jobKey{order: id.Order, index: id.Index},
 		markStarted: func(timeout time.Duration) (*reply, error) {
-			return a.recordValidation(address, id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint, SkippedLabelCount: started.SkippedLabelCount}, nil, timeout)
+			return a.recordValidation(address, id, shardapi.Validation{
+				Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint, SkippedLabelCount: started.SkippedLabelCount, StartTime: startTime,
+			}, nil, timeout)
 		},
 		reserve: func(ctx *call.Context) (*quota.Event, error) {
 			return a.reserveValidation(ctx, signer, order, id, identifier)
@@ -184,7 +187,7 @@ func (a *Authorizations) newValidationJob(
 				SkippedLabelCount: started.SkippedLabelCount, RequiredUntil: result.Time + int64(minPersistence.Seconds()),
 				AcceptDigest: len(a.view.Load().Meta.IssuerDomainNames) > 0,
 			})
-			if problem != nil {
+			if problem = validation.LimitPathOutage(problem, a.view.Now().Sub(time.Unix(int64(startTime), 0))); problem != nil {
 				if validation.IsLocalFailure(problem) {
 					recordUndecided(a.recorder, audit.KindValidationUndecided, address, order, []acme.Identifier{identifier}, challengeType, evidence, problem)
 					return nil, problem

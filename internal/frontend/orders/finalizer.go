@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -124,6 +125,7 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	id := state.Order.ID
 	client := ctx.Work.Client
 	requestTime := origin.getStartTime()
+	startTime := cmp.Or(state.Finalization.StartTime, uint32(f.view.Now().Unix()))
 	address := ctx.Address
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
 		if err := origin.waitForKeyCheck(); err != nil {
@@ -162,18 +164,19 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 		isResumed: requestTime.IsZero(), fail: fail, lookupCount: labelCount,
 		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
-			startTime := time.Now()
+			callTime := time.Now()
 			if !isCommitting.Load() { // A rate limit leaves a ready order ready, but makes a processing one invalid.
 				if problem := f.findReachedLimit(signer, &state.Order, min(timeout/2, cluster.OptionalShardTimeout)); problem != nil {
 					return nil, problem
 				}
 			}
-			timeout -= time.Since(startTime)
-			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
+			timeout -= time.Since(callTime)
+			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, timeout)
 		},
 		reserve: func(*call.Context) (*quota.Event, error) { return new(quota.Event), nil }, // The limits apply at the commit.
 		check: func(ctx context.Context, _ *quota.Event) (func() (*reply, error), error) {
 			issuance, problem := f.checkCAA(ctx, signer.URL, state)
+			problem = validation.LimitPathOutage(problem, f.view.Now().Sub(time.Unix(int64(startTime), 0)))
 			if err := origin.waitForKeyCheck(); err != nil { // It precedes the charges to the rate limits.
 				return nil, err
 			}

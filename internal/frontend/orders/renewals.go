@@ -62,9 +62,13 @@ func (r *renewalPolicy) repeatSearch(ctx *call.Context, order *shardapi.Order) (
 	return shardapi.ExemptionNone, isAnyDown, err
 }
 
-// listFormerShards returns the other shards that may have orders for order's names: from before shards were added, from while some
+// listFormerShards returns the other shards that may have orders for order's names: from before their number changed, from while some
 // were down, or from before the upgrade to format version 3. isAnyDown means that it has omitted one that counts as down.
 func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluster.Snapshot) (shards []uint16, isAnyDown bool) {
+	maxCount := len(settings.Routes) // A standby may have received orders earlier.
+	for maxCount > settings.OrderShardCount && settings.Routes[maxCount-1].GetOrderAge() == 0 {
+		maxCount--
+	}
 	addShards := func(placement shardapi.Placement, mayHaveOrders func(*routing.Route) bool) {
 		addShard := func(shard uint16) {
 			switch route := settings.Routes[shard]; {
@@ -75,7 +79,7 @@ func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluste
 				shards = append(shards, shard)
 			}
 		}
-		for count := min(max(settings.AccountShardCount, r.view.CountEstablishedShards()), settings.OrderShardCount); count <= settings.OrderShardCount; count++ {
+		for count := min(max(settings.AccountShardCount, r.view.CountEstablishedShards()), settings.OrderShardCount); count <= maxCount; count++ {
 			selected := placement.SelectShard(count)
 			addShard(selected)
 			for number, route := range settings.Routes {

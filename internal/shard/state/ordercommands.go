@@ -83,7 +83,7 @@ func (s *State) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request 
 	if status := current.Status(now); status != acme.StatusReady && (status != acme.StatusProcessing || !resumed) {
 		return nil
 	}
-	next := shardapi.Finalization{Stage: request.Stage, Problem: request.Problem, Job: request.Job}
+	next := shardapi.Finalization{Stage: request.Stage, Problem: request.Problem, Job: request.Job, StartTime: request.StartTime}
 	switch request.Stage {
 	case shardapi.FinalizationStarted:
 		next.PublicKeyInfo = bytes.Clone(issuance.PublicKeyInfo)

@@ -135,6 +135,21 @@ func (c *Client) StartWithControls(question Question, controlStart time.Time) *L
 	return lookup
 }
 
+// Repeat asks the question of an unfinished lookup again, and gives it the answer if that arrives first. It blocks until either has finished.
+func (c *Client) Repeat(lookup *Lookup) {
+	if lookup.finished.Load() {
+		return
+	}
+	repeated := c.Start(lookup.question)
+	select {
+	case <-lookup.done:
+	case <-repeated.done:
+		if repeated.err == nil {
+			lookup.finish(repeated.answer, nil)
+		}
+	}
+}
+
 // getFlushDelay puts the batches of a busy process on ticks of the socket loop, when a thread wakes anyway.
 func (c *Client) getFlushDelay() time.Duration {
 	if socketloop.GetTickInterval() > 0 {
