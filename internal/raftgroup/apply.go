@@ -23,6 +23,7 @@ type applier struct {
 	isRepairing      bool // Load has found the external state behind the state database
 	failedFetchCount int  // of that repair
 	bufferFlush      bufferFlush
+	applyingIndex    uint64 // of the entry that is being applied, or 0
 }
 
 // startStateMachine loads the state machine, after it has repaired its external state if need be.
@@ -67,11 +68,14 @@ func (a *applier) checkLoad(err error) (ok bool) {
 // applyAndComplete applies an entry that is released and durable in the log, and completes the requests that waited for it.
 func (a *applier) applyAndComplete(entry *raftpb.Entry) (ok bool) {
 	s := a.session
+	a.applyingIndex = entry.GetIndex()
 	results, err := a.applyEntry(entry)
 	if err != nil {
 		s.fail(fmt.Errorf("applying entry %v: %w", wal.GetPosition(entry), err))
 		return false
 	}
+	a.applyingIndex = 0
+	s.replica.discarder.observeApplied(entry.GetIndex())
 	s.voters.adoptMembership(s.applied.Membership)
 	s.proposals.completePending(results)
 	return !s.detached

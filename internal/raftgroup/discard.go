@@ -25,14 +25,50 @@ type entryDiscarder struct {
 	// lastKeptIndex, unless it is 0, is the argument of DiscardEntriesAfter, until the replica is ready.
 	lastKeptIndex atomic.Uint64
 	done          func(error) // of the discardLocally in progress, or nil
+	// failedIndex, unless it is 0, is the entry that this process has last failed to apply.
+	failedIndex uint64
 }
 
-func (d *entryDiscarder) observeReady() { d.lastKeptIndex.Store(0) }
+func (d *entryDiscarder) observeReady() {
+	d.lastKeptIndex.Store(0)
+	d.failedIndex = 0
+}
+
+func (d *entryDiscarder) observeApplied(index uint64) {
+	if index >= d.failedIndex {
+		d.failedIndex = 0
+	}
+}
+
+// observeFailure follows the failure of a session, which was applying the entry at index unless that is 0. A failure of
+// storage says nothing about the entry, which may have been applied and acknowledged before.
+func (d *entryDiscarder) observeFailure(index uint64, cause error) {
+	if index != 0 && !storage.IsTransient(cause) && !storage.IsCorruption(cause) {
+		d.failedIndex = index
+	}
+	d.finish(cause)
+}
+
+// checkFailedIndex accepts only the entry before the one that halts the replicas. The applied index says less, because it falls
+// back whenever a replica reopens its disk.
+func checkFailedIndex(conditions map[uint64]*condition, lastIndex uint64) error {
+	var failedIndex uint64
+	for _, current := range conditions {
+		failedIndex = max(failedIndex, current.FailedIndex)
+	}
+	switch failedIndex {
+	case 0:
+		return fmt.Errorf("%w: nothing was changed, because no entry has halted a replica since its start, other than through a failure of storage", rpc.ErrRejected)
+	case lastIndex + 1:
+		return nil
+	}
+	return fmt.Errorf("%w: nothing was changed, because the entry that fails has index %d; expected index %d, not %d", rpc.ErrRejected, failedIndex, failedIndex-1, lastIndex)
+}
 
 // DiscardEntriesAfter removes the entries after lastIndex from the logs of all replicas, and keeps them from replaying
 // those. It is the way past a command that halts every replica. The replicas then wait for an override. It calls done on
-// the loop. It changes nothing if a replica has applied a later entry, or does not respond: that one would keep the longest
-// log, and so win the next election.
+// the loop. It changes nothing unless the next entry has failed. Nor does it if a replica has applied that entry, or does
+// not respond: that one would keep the longest log, and so win the next election.
 func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
 	r.peers.callAll(methodReport, func(reports map[uint64]*report) {
 		if missingIDs := slices.DeleteFunc(slices.Clone(r.peers.ids), func(id uint64) bool { return reports[id] != nil }); len(missingIDs) > 0 {
@@ -52,7 +88,13 @@ func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
 				return
 			}
 		}
-		r.discarder.discardOnReplicas(ids, lastIndex, done)
+		r.collectConditions(func(conditions map[uint64]*condition) {
+			if err := checkFailedIndex(conditions, lastIndex); err != nil {
+				done(err)
+			} else {
+				r.discarder.discardOnReplicas(ids, lastIndex, done)
+			}
+		})
 	})
 }
 

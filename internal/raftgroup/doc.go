@@ -31,6 +31,7 @@
 //     that its peers have reported, it neither campaigns nor votes for a shorter log; see restartRule.
 //   - No replica applies an entry before its release. Outside a suspension, the archive therefore has all that the group has
 //     revealed, and of two copies of a group at most one makes progress; see archiver.
+//   - A replica does not lead while its log is missing a head of the archive that it knows of; see recordMissingHead.
 //   - Read is linearizable. It needs a quorum's confirmation of the leader and, outside a suspension, the archive's.
 //   - A replica neither votes for nor follows a log whose lineage excludes its applied position; see logTail.admitLineage.
 //   - If a majority has lost its data and the archive is not complete, the group waits for an operator's override. The state

@@ -16,6 +16,7 @@ func (r *Replica) registerHandlers() {
 		r.handleFence(&fenceRequest{Address: *request}, reply)
 	})
 	methodFence.Handle(r.config.Mux, r.handleFence)
+	methodCondition.Handle(r.config.Mux, r.handleCondition)
 	methodDiscard.Handle(r.config.Mux, r.discarder.handleDiscard)
 	methodRejoin.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
 		r.dispatch(*request, func(s *session) { s.restart.commitRejoinEntry(reply) }, func(err error) { reply(nil, err) })

@@ -47,28 +47,13 @@ func (r *Replica) RequestOverride(done func(error)) {
 
 // OverrideUnlessServing is RequestOverride, but does nothing if the group serves, as it does after an override on another replica.
 func (r *Replica) OverrideUnlessServing(done func(error)) {
-	r.ConfirmServing(func(isServing bool) {
+	r.confirmServing(func(isServing bool) {
 		if isServing {
 			done(nil)
 		} else {
 			r.RequestOverride(done)
 		}
 	})
-}
-
-// ConfirmServing reports whether this replica is ready, and a leader proves that the group serves. Status.Ready is no
-// proof, because it outlasts the loss of the quorum.
-func (r *Replica) ConfirmServing(finish func(isServing bool)) {
-	switch s := r.session; {
-	case s == nil || !r.Status().Ready:
-		finish(false)
-	case s.serving:
-		r.Read(func(err error) { finish(err == nil) })
-	default:
-		r.peers.callAll(methodRejoin, func(responses map[uint64]*report) {
-			finish(responses[s.leaderID] != nil && s.transport.links[s.leaderID].ready)
-		})
-	}
 }
 
 func makeOverrideError(reason string) error {

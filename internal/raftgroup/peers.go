@@ -48,7 +48,11 @@ func (p *peerSet) checkAddress(a address) error {
 
 // callAll calls method on all other replicas, and then done with the successful responses by ID.
 func (p *peerSet) callAll(method *rpc.Method[address, report], done func(map[uint64]*report)) {
-	responses, awaitedCount := make(map[uint64]*report), len(p.ids)+1
+	callPeers(p, method, done)
+}
+
+func callPeers[Reply any](p *peerSet, method *rpc.Method[address, Reply], done func(map[uint64]*Reply)) {
+	responses, awaitedCount := make(map[uint64]*Reply), len(p.ids)+1
 	countResponse := func() {
 		awaitedCount--
 		if awaitedCount == 0 {
@@ -56,7 +60,7 @@ func (p *peerSet) callAll(method *rpc.Method[address, report], done func(map[uin
 		}
 	}
 	for _, id := range p.ids {
-		method.Go(p.config.Peers[id], new(p.makeAddress(id)), callTimeout, func(response *report, err error) {
+		method.Go(p.config.Peers[id], new(p.makeAddress(id)), callTimeout, func(response *Reply, err error) {
 			p.config.Loop.Post(func() {
 				if err == nil {
 					responses[id] = response

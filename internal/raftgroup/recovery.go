@@ -85,7 +85,7 @@ func (rec *recovery) handleFailure(s *session, cause error) {
 	if !errors.Is(cause, errOtherHistory) || !r.override.isRequested {
 		r.override.finish(makeOverrideError(cause.Error()))
 	}
-	r.discarder.finish(cause)
+	r.discarder.observeFailure(s.applier.applyingIndex, cause)
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
 	s.fence.Activate(cause)
 	s.detach()

@@ -26,7 +26,6 @@ const (
 	replayProblemLifetime = 30 * time.Second
 	replayProblemPrefix   = "the archive cannot be replayed: "
 	maxReplayBatchBytes   = 16 << 20
-	replayReadTimeout     = time.Minute
 )
 
 // replayer brings a replica up to the head of the archive. The archive contains only committed entries, so a
@@ -345,14 +344,15 @@ func (p *replayer) resolveArchiveConflict(run *replayRun) {
 	p.session.replica.recovery.yieldToArchive(run.head)
 }
 
-// replayLog stores and applies the archived entries that follow the applied one.
+// replayLog stores and applies the archived entries that follow the applied one. The call has no timeout, because a slow
+// store could miss it every time. Each of its requests has one.
 //
 // Recovery: they are written like any others, so a crash leaves an old disk.
 func (p *replayer) replayLog(run *replayRun) {
 	s := p.session
 	applied := s.applied.Position
 	var batch walarchive.Batch
-	s.runArchiveCall(s.ctx, replayReadTimeout, func(ctx context.Context) (err error) {
+	s.runArchiveCall(s.ctx, 0, func(ctx context.Context) (err error) {
 		batch, err = s.config.Archive.ReadLog(ctx, run.generation, applied.Index, maxReplayBatchBytes)
 		return err
 	}, func(err error) {
@@ -419,7 +419,7 @@ func (p *replayer) replaySnapshot(run *replayRun, logError error) {
 	incomplete := fmt.Errorf("%w: it has no snapshot beyond index %d, and no log from there: %w", walarchive.ErrCorrupt, s.applied.Position.Index, logError)
 	var snapshot *walarchive.Snapshot
 	var applied *appliedRecord
-	s.runArchiveCall(s.ctx, replayReadTimeout, func(ctx context.Context) (err error) {
+	s.runArchiveCall(s.ctx, 0, func(ctx context.Context) (err error) {
 		if snapshot, err = s.config.Archive.FindSnapshot(ctx); snapshot != nil {
 			applied, err = rpc.Decode[appliedRecord](snapshot.Metadata)
 		}

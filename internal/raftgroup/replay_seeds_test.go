@@ -19,9 +19,30 @@ func TestReplaySeeds(t *testing.T) {
 			for range 2 {
 				m.runArchiveFaults() // It leaves backups from within suspensions and from earlier generations.
 				m.runInterruptedReplay()
+				m.runNeedlessRecoveries()
 			}
 		})
 	}
+}
+
+// runNeedlessRecoveries does what `mtca admin recover` does, at any time after a restart, while the archive may be slow.
+func (m *archiveModel) runNeedlessRecoveries() {
+	m.rollBackDisks(m.testGroup, sampleElement(m, []float64{0.3, 1}))
+	m.archive.Latency = m.SampleDuration(200 * time.Millisecond)
+	m.Run(m.SampleDuration(3 * time.Second >> m.Random.IntN(8)))
+	member := sampleElement(m, m.members)
+	if diagnosis := m.awaitDiagnosis(member); !diagnosis.IsServing && diagnosis.Progress == "" {
+		m.t.Fatalf("%s has accepted a needless override: %+v", member.Name, member.replica.Status())
+	}
+	m.archive.Latency = 0
+	if m.file.listedCount != 0 {
+		m.distributeFile(m.file)
+	}
+	// A simulated call keeps the latency that it had at its start, for each of its objects.
+	m.waitUntil(5*time.Minute, "all replicas are ready", func() bool {
+		return !slices.ContainsFunc(m.members, func(member *testMember) bool { return !member.replica.Status().Ready })
+	})
+	m.checkRepair()
 }
 
 func (m *archiveModel) runInterruptedReplay() {

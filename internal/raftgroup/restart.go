@@ -268,7 +268,8 @@ func (rule *restartRule) setMinimumPosition(highest *report, mayBeRestored bool)
 	s.hardState.Incomplete = s.makeReport().isEmpty() && s.tail.last.Compare(rule.minimumPosition) < 0
 	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
-	if missing := s.hardState.MissingHead; mayBeRestored || rule.overridden {
+	// A non-voter may join after the voters have elected a leader, and would start a second history without a loss.
+	if missing := s.hardState.MissingHead; mayBeRestored && s.voters.isVoter(s.config.ID) || rule.overridden {
 		s.hardState.Term = s.makeHistoryTerm(max(s.hardState.Term, missing.Generation, missing.Term))
 	}
 	if rule.overridden {

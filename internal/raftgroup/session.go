@@ -70,6 +70,7 @@ type session struct {
 	election     election
 	transfer     transferController
 	measurements measurements
+	progress     progressMonitor
 
 	// The archive.
 	archiver      *archiver // nil unless leaderTerm is set
@@ -100,6 +101,7 @@ func (r *Replica) newSession() *session {
 	s.measurements.session = s
 	s.writerFence.session = s
 	s.replay.session = s
+	s.progress.session = s
 	s.downloads.session = s
 	s.compactor.session = s
 	s.scrubber.session = s
@@ -152,6 +154,7 @@ func (r *Replica) releaseSession(s *session, next func()) {
 
 func (s *session) tick() {
 	s.after(tickInterval, s.tick)
+	s.progress.tick()
 	s.writerFence.tick()
 	if s.replay.run != nil {
 		s.compactor.compactLog()

@@ -25,14 +25,13 @@ const overrideTimeout = 20 * time.Second
 type recovery struct {
 	loop      eventloop.Loop
 	replica   *raftgroup.Replica
-	replicaID uint64
 	sequencer *sequenceradmin.Service // nil on a shard
 	mutex     sync.Mutex              // held during a recovery
 }
 
 // registerRecovery takes nil for sequencer on a shard.
 func (e *Environment) registerRecovery(replica *raftgroup.Replica, sequencer *sequenceradmin.Service) {
-	r := &recovery{loop: e.Loop, replica: replica, replicaID: uint64(e.Config.Member.Number), sequencer: sequencer}
+	r := &recovery{loop: e.Loop, replica: replica, sequencer: sequencer}
 	nodeapi.PlanRecovery.HandleQuery(e.Admin, func(ctx context.Context, request *nodeapi.RecoveryRequest) (*nodeapi.RecoveryReply, error) {
 		effects, _, err := r.planRecovery(ctx, request)
 		return &nodeapi.RecoveryReply{Sentences: effects}, err
@@ -54,19 +53,20 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 	if r.sequencer == nil && (len(request.Sequencer.OmittedNodes) > 0 || request.Sequencer.CloseLog > 0 || request.Sequencer.DismissClaim) {
 		return nil, false, fmt.Errorf("%w: --without, --close-log and --dismiss-claim are for the sequencer, and this node is a shard's replica", rpc.ErrRejected)
 	}
-	isServing, err := awaitLoopResult(ctx, r.loop, r.replica.ConfirmServing)
+	diagnosis, err := awaitLoopResult(ctx, r.loop, r.replica.Diagnose)
 	if err != nil {
 		return nil, false, err
 	}
+	isServing := diagnosis.IsServing
+	if diagnosis.Progress != "" {
+		return nil, false, fmt.Errorf("nothing was changed, because the group may yet recover by itself: %s; wait, and check its status", diagnosis.Progress)
+	}
 	if !isServing {
-		status := r.replica.Status()
-		if !status.Ready && status.LeaderID != 0 && status.LeaderID != r.replicaID {
-			return nil, false, fmt.Errorf("nothing was changed, because this replica follows replica %d (%s); wait, or run the command there", status.LeaderID, status.Reason)
-		}
-		effects = []string{
-			fmt.Sprintf("This replica does not serve: %s.", strings.TrimSuffix(cmp.Or(status.Reason, "no leader confirms that the group serves"), ", so "+raftgroup.OverrideAdvice)),
-			"Its group continues from the WAL archive and the replicas that respond. Acknowledged writes that they do not have are lost. Make sure that all other replicas are stopped.",
-		}
+		reason := cmp.Or(r.replica.Status().Reason, "no leader confirms that the group serves")
+		effects = append([]string{
+			fmt.Sprintf("This replica does not serve: %s.", strings.TrimSuffix(reason, ", so "+raftgroup.OverrideAdvice)),
+			"Its group continues from the WAL archive and the replicas that respond. Acknowledged writes that they do not have are lost.",
+		}, diagnosis.Omissions...)
 	}
 	if request.UntilIndex != 0 && isServing {
 		return nil, false, fmt.Errorf("%w: --until-index is for a group that cannot apply its log, and this one serves", rpc.ErrRejected)

@@ -29,6 +29,7 @@ func listArchiveMutations() []mutation {
 			"failing archive taken for a lost one", "raftgroup/replay.go", "case s.config.Archive == nil || p.result != nil &&", "case true || p.result != nil &&",
 			raftTests, "TestReplaySeeds", "fork at|stale read|advised",
 		},
+		{"override without a stall", "raftgroup/diagnosis.go", "idleTicks < stallTicks", "idleTicks < 0", raftTests, "TestReplaySeeds", "needless override"},
 		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "is missing a committed command"},
 		{"checksums of entries ignored", "raftgroup/wal/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
 		{"no suspension", "raftgroup/suspension.go", "(hasFailed || isAnnounced)", "(hasFailed && false || isAnnounced)", raftTests, "TestFailedArchiveDelays", "timeout of"},

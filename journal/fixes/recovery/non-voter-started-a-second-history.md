@@ -1,0 +1,13 @@
+# After `recover` on a backup from before a group's growth, the shard asked for it again
+
+**Found by** an independent test of the operator's tools (model-labelled), in 4 of 6 runs.
+
+**Cause.** The two replicas that the backup has as non-voters each chose the term of a new history. The election did not involve them, so their terms deposed the first leader, and the next history had no override.
+
+**Fix.** Only a voter, or the replica with the override, chooses such a term.
+
+**Rejected.** If an override covered every history until one is checked, a backup from that interval would accept a later loss without an operator.
+
+**Failed attempts.** The test passed without the fix until the non-voters joined last, which needs staggered ticks.
+
+**Test.** `TestLateNonVoterStartsNoHistoryAfterAnOverride`.
