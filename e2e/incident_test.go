@@ -97,6 +97,7 @@ func TestIncidentProcedureUnderLoad(t *testing.T) {
 	checkEqual(t, "the window outside the incident", s.fetchRenewalInfo(t, unaffected), usualWindow)
 	a := auditor{t, cluster.GetNode("frontend-1").ConfigFile}
 	a.waitForText([]string{"--serial", formatSerial(second), "--event", "admin-finished"}, "action=revoke-sets")
+	a.waitForText([]string{"--serial", formatSerial(second), "--event", "admin-started"}, `action=revoke-sets message={"incident_name":"caa","set_id":`)
 	a.waitForText([]string{"--serial", formatSerial(second), "--event", "admin-started"}, "action=add-set-block")
 	a.waitForText([]string{"--event", "admin-started"}, `"incident_name":"caa"`)
 	a.requireEvents("", "--serial", formatSerial(unaffected), "--event", "admin")

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/netip"
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -139,7 +141,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	search := &auditSearch{client: client, caIDs: scope.CAIDs, output: os.Stdout, isJSON: c.JSON, records: map[string]recordOrder{}}
+	search := &auditSearch{client: client, caIDs: scope.CAIDs, output: os.Stdout, isJSON: c.JSON, records: map[string]foundRecord{}}
 	if query.CANumber, err = c.selectCA(scope); err != nil {
 		return usageError{err}
 	}
@@ -192,16 +194,24 @@ type auditSearch struct {
 	caIDs  []mtc.TrustAnchorID
 	output io.Writer
 	isJSON bool
-	// records contains the encoded records that are not printed yet.
-	records      map[string]recordOrder
+	// records contains the records that are not printed yet, by their ID, or their encoding if they have none.
+	records      map[string]foundRecord
 	printedCount int
 	err          error
 }
 
-type recordOrder struct {
+type foundRecord struct {
+	encoded string
 	time    int64
 	kind    audit.Kind
-	arrival int
+	// nanosecond is 0 in the trail of certificates, whose records have whole seconds.
+	nanosecond, arrival int
+}
+
+// compareRecords orders the operations within one second by their finer times, and other records by kind.
+func compareRecords(a, b foundRecord) int {
+	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.kind.Trail(), b.kind.Trail()), cmp.Compare(a.nanosecond, b.nanosecond),
+		cmp.Compare(a.kind, b.kind), cmp.Compare(a.arrival, b.arrival))
 }
 
 // collect asks all shards at once, page by page. It keeps each record unless accept, which may be nil, returns false.
@@ -241,8 +251,15 @@ func (s *auditSearch) collect(ctx context.Context, query audit.Query, accept fun
 
 func (s *auditSearch) addPage(page *audit.Page, accept func(*audit.Record) bool) error {
 	return audit.VisitRecords(page.Records, func(record *audit.Record, encoded []byte) {
-		if _, isDuplicate := s.records[string(encoded)]; (accept == nil || accept(record)) && !isDuplicate {
-			s.records[string(encoded)] = recordOrder{record.Time, record.Kind, len(s.records)}
+		found := foundRecord{encoded: string(encoded), time: record.Time, kind: record.Kind, arrival: len(s.records)}
+		key := found.encoded
+		if detail := record.NodeDetail; detail != nil && detail.ID != 0 {
+			if key = strconv.FormatUint(detail.ID, 16); record.Kind.Trail() == audit.TrailOperations {
+				found.nanosecond = detail.Nanosecond
+			}
+		}
+		if _, isDuplicate := s.records[key]; (accept == nil || accept(record)) && !isDuplicate {
+			s.records[key] = found
 		}
 	})
 }
@@ -281,17 +298,7 @@ func (s *auditSearch) print() {
 	if s.output == nil {
 		return
 	}
-	type keyedRecord struct {
-		recordOrder
-		encoded string
-	}
-	sorted := make([]keyedRecord, 0, len(s.records))
-	for encoded, order := range s.records {
-		sorted = append(sorted, keyedRecord{order, encoded})
-	}
-	slices.SortFunc(sorted, func(a, b keyedRecord) int {
-		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.kind, b.kind), cmp.Compare(a.arrival, b.arrival))
-	})
+	sorted := slices.SortedFunc(maps.Values(s.records), compareRecords)
 	format := (*audit.Entry).AppendLine
 	if s.isJSON {
 		format = (*audit.Entry).AppendJSON

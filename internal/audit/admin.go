@@ -17,6 +17,8 @@ import (
 const (
 	// maxMessageSize bounds the text of an operator's request or of its reply.
 	maxMessageSize = 64 << 10
+	// maxRepeatedMessageSize exceeds the summary of a request with many subjects.
+	maxRepeatedMessageSize = 1 << 10
 	// maxSubjectCount is the number of serial numbers, or of names, after which an operation gets another record.
 	maxSubjectCount = 1000
 	// MaxLabelSize bounds a name, a path, or another short text that a client controls.
@@ -76,15 +78,16 @@ func (r *Recorder) RecordAdminEvent(event *admin.Event) error {
 	return r.Record(append(splitRecord(record, slices.Compact(names), serials), blockRecords...)...)
 }
 
-// newContinuation returns a record of the same step as first, without its message and subjects.
+// newContinuation returns a record of the same step as first, without its subjects. It repeats a short message.
 func newContinuation(first *Record) *Record {
-	return &Record{
-		Kind: first.Kind, Address: first.Address, Problem: first.Problem,
-		NodeDetail: &NodeDetail{Action: first.NodeDetail.Action, Operator: first.NodeDetail.Operator},
+	detail := &NodeDetail{Action: first.NodeDetail.Action, Operator: first.NodeDetail.Operator}
+	if len(first.NodeDetail.Message) <= maxRepeatedMessageSize {
+		detail.Message = first.NodeDetail.Message
 	}
+	return &Record{Kind: first.Kind, Address: first.Address, Problem: first.Problem, NodeDetail: detail}
 }
 
-// splitRecord returns record with the first names and serials, and further records without its message for the others.
+// splitRecord returns record with the first names and serials, and continuations for the others.
 func splitRecord(record *Record, names []string, serials []mtc.Serial) []*Record {
 	records := []*Record{record}
 	for {

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"time"
+
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
@@ -12,7 +14,7 @@ import (
 //msgp:replace Kind with:uint8
 //msgp:replace MethodSet with:uint8
 //msgp:replace TrailID with:uint8
-//msgp:vartuple Record OrderDetail EvidenceLocation IssuanceDetail AccountDetail NodeDetail segment
+//msgp:vartuple Record OrderDetail EvidenceLocation IssuanceDetail AccountDetail NodeDetail Uptime segment
 //msgp:vartuple Query Cursor FindRequest Page AppendRequest
 //msgp:limit arrays:16777216
 
@@ -85,6 +87,16 @@ type NodeDetail struct {
 	RangeStart, RangeEnd mtc.Serial
 	// Block, if not nil, has further serial numbers, which would be too many for Record.Serials.
 	Block *sequencerapi.SerialBlock
+	// Nanosecond is the fraction of Record.Time.
+	Nanosecond int
+	// Uptime is set if the node's clock was not confirmed.
+	Uptime *Uptime
+}
+
+// Uptime is a reading of the monotonic clock of one process.
+type Uptime struct {
+	ProcessID uint64 // random
+	Elapsed   time.Duration
 }
 
 // segment describes one segment of a Trail. That of the open segment is zero.
@@ -139,6 +151,8 @@ type Page struct {
 // AppendRequest contains encoded records.
 type AppendRequest struct {
 	Records []byte `msg:",zerocopy"`
+	// Uptime is the sender's, if a record has NodeDetail.Uptime. The shard derives that record's age from both.
+	Uptime *Uptime
 }
 
 // The calls that a shard serves.

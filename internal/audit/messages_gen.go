@@ -143,9 +143,17 @@ func (z *AccountDetail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AppendRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, z.Records)
+	if z.Uptime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Uptime.ProcessID)
+		o = msgp.AppendDuration(o, z.Uptime.Elapsed)
+	}
 	return
 }
 
@@ -177,6 +185,51 @@ func (z *AppendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Uptime = nil
+		} else {
+			if z.Uptime == nil {
+				z.Uptime = new(Uptime)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uptime")
+				return
+			}
+			for zb0003 > 0 {
+				z.Uptime.ProcessID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Uptime", "ProcessID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Uptime.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Uptime", "Elapsed")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -192,6 +245,11 @@ func (z *AppendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AppendRequest) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.Records)
+	if z.Uptime == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.DurationSize
+	}
 	return
 }
 
@@ -538,8 +596,8 @@ func (z *IssuanceDetail) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeDetail) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendString(o, z.Node)
 	o = msgp.AppendString(o, z.Action)
@@ -555,6 +613,15 @@ func (z *NodeDetail) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Block")
 			return
 		}
+	}
+	o = msgp.AppendInt(o, z.Nanosecond)
+	if z.Uptime == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Uptime.ProcessID)
+		o = msgp.AppendDuration(o, z.Uptime.Elapsed)
 	}
 	return
 }
@@ -651,6 +718,59 @@ func (z *NodeDetail) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Nanosecond, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nanosecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Uptime = nil
+		} else {
+			if z.Uptime == nil {
+				z.Uptime = new(Uptime)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uptime")
+				return
+			}
+			for zb0004 > 0 {
+				z.Uptime.ProcessID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Uptime", "ProcessID")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Uptime.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Uptime", "Elapsed")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -670,6 +790,12 @@ func (z *NodeDetail) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Block.Msgsize()
+	}
+	s += msgp.IntSize
+	if z.Uptime == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.DurationSize
 	}
 	return
 }
@@ -1570,6 +1696,59 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.NodeDetail.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Uptime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.ProcessID)
+	o = msgp.AppendDuration(o, z.Elapsed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Uptime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ProcessID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProcessID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elapsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Uptime) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

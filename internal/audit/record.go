@@ -14,7 +14,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Kind is the type of an event. Records store these numbers. Within one second they are also the order of display.
+// Kind is the type of an event. Records store these numbers. Within one second they also order the display of TrailCertificates.
 type Kind uint8
 
 // The kinds below KindNodeStarted belong to TrailCertificates.

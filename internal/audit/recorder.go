@@ -52,14 +52,18 @@ type RecorderConfig struct {
 	FirstShard     int
 	SpoolDirectory string
 	Now            func() time.Time
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// CheckClock returns an error while Now may be wrong. It may be nil.
+	CheckClock func() error
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Recorder sends the records of one node to any shard, and keeps them on the node's disk while none responds. Its methods
 // set the time and the NodeDetail's ID and Node of a record, and are safe for concurrent use.
 type Recorder struct {
 	config    RecorderConfig
+	processID uint64
+	startTime time.Time
 	spool     spool
 	spooled   chan struct{}
 	nextShard atomic.Int64
@@ -81,7 +85,8 @@ type omission struct {
 // NewRecorder returns a recorder, which needs Run.
 func NewRecorder(config RecorderConfig) (*Recorder, error) {
 	r := &Recorder{
-		config: config, spool: spool{directory: config.SpoolDirectory, writeSlots: make(chan struct{}, maxWriteCount)}, spooled: make(chan struct{}, 1), omitted: map[uint64]*omission{},
+		config: config, processID: rand.Uint64(), startTime: time.Now(),
+		spool: spool{directory: config.SpoolDirectory, writeSlots: make(chan struct{}, maxWriteCount)}, spooled: make(chan struct{}, 1), omitted: map[uint64]*omission{},
 		networkBudget: NewBudget(time.Second/networkBytesPerSecond, networkBurstBytes), totalBudget: rate.NewLimiter(totalBytesPerSecond, totalBurstBytes),
 		rejectionSlots: semaphore.NewWeighted(maxRejectionCount),
 	}
@@ -100,14 +105,14 @@ func NewRecorder(config RecorderConfig) (*Recorder, error) {
 // Record returns once a shard has committed records or, after recordTimeout, the node's disk stores them.
 func (r *Recorder) Record(records ...*Record) error {
 	if r.isFailing.Load() { // An outage should not slow each step of its repair.
-		return r.store(r.encode(records), attemptTimeout)
+		return r.store(r.Encode(records...), attemptTimeout)
 	}
-	return r.store(r.encode(records), recordTimeout)
+	return r.store(r.Encode(records...), recordTimeout)
 }
 
 // RecordInRequest is Record within the deadline of a subscriber's request: it tries one shard, or none during an outage.
 func (r *Recorder) RecordInRequest(record *Record) error {
-	return r.store(r.encode([]*Record{record}), r.getRequestTimeout())
+	return r.store(r.Encode(record), r.getRequestTimeout())
 }
 
 func (r *Recorder) getRequestTimeout() time.Duration {
@@ -118,13 +123,13 @@ func (r *Recorder) getRequestTimeout() time.Duration {
 }
 
 // Spool returns once the node's disk stores records or, if that fails, a shard.
-func (r *Recorder) Spool(records ...*Record) error { return r.store(r.encode(records), 0) }
+func (r *Recorder) Spool(records ...*Record) error { return r.store(r.Encode(records...), 0) }
 
 // StartRejection is Record for an event that anybody at address can repeat. Beyond the budgets it only counts the event.
 // It does not block, and closes the channel once either has happened.
 func (r *Recorder) StartRejection(address netip.Addr, record *Record) <-chan struct{} {
 	record.Address = EncodeAddress(address)
-	encoded, done := r.encode([]*Record{record}), make(chan struct{})
+	encoded, done := r.Encode(record), make(chan struct{})
 	if !r.takeBytes(address, len(encoded)) || !r.rejectionSlots.TryAcquire(1) {
 		r.countOmission(address)
 		close(done)
@@ -169,12 +174,19 @@ func (r *Recorder) countOmission(address netip.Addr) {
 	r.omitted[network].count++
 }
 
-func (r *Recorder) encode(records []*Record) (encoded []byte) {
+func (r *Recorder) getUptime() *Uptime { return &Uptime{r.processID, time.Since(r.startTime)} }
+
+// Encode returns records without storing them.
+func (r *Recorder) Encode(records ...*Record) (encoded []byte) {
+	isUnconfirmed, now := r.config.CheckClock != nil && r.config.CheckClock() != nil, r.config.Now()
 	for _, record := range records {
 		if record.NodeDetail == nil {
 			record.NodeDetail = new(NodeDetail)
 		}
-		record.Time, record.NodeDetail.ID, record.NodeDetail.Node = r.config.Now().Unix(), rand.Uint64(), r.config.Node
+		record.Time, record.NodeDetail.ID, record.NodeDetail.Node = now.Unix(), rand.Uint64(), r.config.Node
+		if record.NodeDetail.Nanosecond = now.Nanosecond(); isUnconfirmed {
+			record.NodeDetail.Uptime = r.getUptime()
+		}
 		record.CANumber = cmp.Or(record.CANumber, r.config.CANumber)
 		encoded, _ = record.MarshalMsg(encoded) // A Record has no field whose encoding can fail.
 	}
@@ -199,12 +211,18 @@ func (r *Recorder) store(encoded []byte, timeout time.Duration) error {
 	return err
 }
 
+// Send returns nil once a shard has committed the encoded records. It is for a caller that keeps them durably until then.
+func (r *Recorder) Send(ctx context.Context, encoded []byte) error {
+	return r.send(ctx, encoded, recordTimeout)
+}
+
 // send tries the shards in turn, starting with the one that last responded.
 func (r *Recorder) send(ctx context.Context, encoded []byte, timeout time.Duration) (err error) {
 	shards, deadline := r.config.ListShards(), time.Now().Add(timeout)
+	err = fmt.Errorf("%w: no shard was asked within %v", rpc.ErrUnavailable, timeout)
 	for rejectedCount := 0; rejectedCount < len(shards) && time.Now().Before(deadline); {
 		next := r.nextShard.Load()
-		if err = appendRecords(ctx, shards[next%int64(len(shards))], encoded, attemptTimeout); err == nil {
+		if err = r.appendRecords(ctx, shards[next%int64(len(shards))], encoded, attemptTimeout); err == nil {
 			break
 		}
 		if r.nextShard.CompareAndSwap(next, next+1); !errors.Is(err, rpc.ErrUnavailable) {
@@ -216,16 +234,22 @@ func (r *Recorder) send(ctx context.Context, encoded []byte, timeout time.Durati
 }
 
 // appendRecords stores encoded records on shard, in requests of bounded size that each take at most timeout.
-func appendRecords(ctx context.Context, shard rpc.Caller, encoded []byte, timeout time.Duration) error {
+func (r *Recorder) appendRecords(ctx context.Context, shard rpc.Caller, encoded []byte, timeout time.Duration) error {
 	var sizes []int
-	err := VisitRecords(encoded, func(_ *Record, record []byte) {
+	hasUptime := false
+	err := VisitRecords(encoded, func(decoded *Record, record []byte) {
+		hasUptime = hasUptime || decoded.NodeDetail != nil && decoded.NodeDetail.Uptime != nil
 		if len(sizes) == 0 || sizes[len(sizes)-1] >= maxAppendSize {
 			sizes = append(sizes, 0)
 		}
 		sizes[len(sizes)-1] += len(record)
 	})
 	for ; len(sizes) > 0 && err == nil; encoded, sizes = encoded[sizes[0]:], sizes[1:] {
-		_, err = Append.CallContext(ctx, shard, &AppendRequest{Records: encoded[:sizes[0]]}, timeout)
+		request := &AppendRequest{Records: encoded[:sizes[0]]}
+		if hasUptime {
+			request.Uptime = r.getUptime()
+		}
+		_, err = Append.CallContext(ctx, shard, request, timeout)
 	}
 	return err
 }
@@ -236,7 +260,7 @@ func (r *Recorder) Run(ctx context.Context) {
 	defer summaries.Stop()
 	var lastError error
 	for ctx.Err() == nil {
-		err := r.spool.drain(func(records []byte) error { return r.send(ctx, records, attemptTimeout) })
+		err := r.spool.drain(func(records []byte) error { return r.send(ctx, records, attemptTimeout) }, r.recordCorruption)
 		var retry <-chan time.Time
 		spooled := r.spooled
 		if err != nil && ctx.Err() == nil {
@@ -254,6 +278,11 @@ func (r *Recorder) Run(ctx context.Context) {
 			r.summarize()
 		}
 	}
+}
+
+// recordCorruption marks the gap in the trail.
+func (r *Recorder) recordCorruption(cause error) {
+	r.config.Logger.Error("audit records are lost", "error", errors.Join(cause, r.Spool(NewNodeRecord(KindRecordsOmitted, nil, cause))))
 }
 
 // Finish waits for the rejections in progress, and spools the counts of the omitted ones. Later rejections are not stored.

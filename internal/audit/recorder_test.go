@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -73,8 +74,9 @@ func TestRecordsOutlastAnOutageOfAllShardsAndARestart(t *testing.T) {
 		_, stop = startRecorder(t, directory, working)
 		time.Sleep(5 * retryInterval)
 		stop()
-		if files := testutil.Must(os.ReadDir(directory)); len(working.entries) != 1 || working.entries[0].Event != "certificate-revoked" || len(files) != 1 {
-			t.Errorf("the shard has %v and the spool %v, expected the revocation and the corrupt file", working.entries, files)
+		isRevocation := func(entry *Entry) bool { return entry.Event == "certificate-revoked" }
+		if files := testutil.Must(os.ReadDir(directory)); len(working.entries) != 2 || !slices.ContainsFunc(working.entries, isRevocation) || len(files) != 1 {
+			t.Errorf("the shard has %v and the spool %v, expected the revocation, and the corrupt file with its report", working.entries, files)
 		}
 	})
 }
@@ -110,4 +112,54 @@ func TestRejectionsAreBoundedAndCounted(t *testing.T) {
 			t.Errorf("%d bytes account for %d rejections, expected at most %d bytes and %d", shard.size, totalCount, totalBurstBytes, 2*count+1)
 		}
 	})
+}
+
+func TestCorruptSpoolFileIsReportedInsteadOfSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, shard := t.TempDir(), &fakeShard{}
+		recorder, stop := startRecorder(t, directory, &fakeShard{isDown: true})
+		testutil.RequireNoError(t, recorder.Spool(&Record{Kind: KindAdminStarted, Names: []string{"b.test"}}))
+		stop()
+		testutil.RequireNoError(t, CheckSpool(directory))
+		path := filepath.Join(directory, testutil.Must(os.ReadDir(directory))[0].Name())
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(testutil.Must(os.ReadFile(path))), "b.test", "c.test", 1)), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "0.v1"), rpc.Encode(&Record{Kind: KindNodeStopped}), 0o600))
+		if CheckSpool(directory) == nil {
+			t.Error("the check accepts a flipped bit")
+		}
+		_, stop = startRecorder(t, directory, shard)
+		time.Sleep(5 * retryInterval)
+		stop()
+		if len(shard.entries) != 2 || shard.entries[0].Event != "node-stopped" || shard.entries[1].Event != "records-omitted" {
+			t.Errorf("the shard has %v, expected the earlier release's record and a report of the corrupt file", shard.entries)
+		}
+	})
+}
+
+func TestContinuationsRepeatAShortMessage(t *testing.T) {
+	shard := &fakeShard{}
+	recorder, stop := startRecorder(t, t.TempDir(), shard)
+	defer stop()
+	event := &admin.Event{Stage: admin.StageStarted, Message: map[string]int{"set_id": 7}, Subjects: admin.Subjects{Serials: make([]mtc.Serial, maxSubjectCount+1)}}
+	testutil.RequireNoError(t, recorder.RecordAdminEvent(event))
+	if len(shard.entries) != 2 || string(shard.entries[1].Message) != `{"set_id":7}` {
+		t.Errorf("the shard has %d records, expected a continuation with the message", len(shard.entries))
+	}
+}
+
+func TestRecordHasItsUptimeWhileTheClockIsUnconfirmed(t *testing.T) {
+	for _, clockError := range []error{nil, rpc.ErrUnavailable} {
+		recorder := testutil.Must(NewRecorder(RecorderConfig{SpoolDirectory: t.TempDir(), Now: time.Now, CheckClock: func() error { return clockError }}))
+		if uptime := testutil.Must(rpc.Decode[Record](recorder.Encode(new(Record)))).NodeDetail.Uptime; (uptime != nil) != (clockError != nil) {
+			t.Errorf("with the clock error %v, the uptime is %v", clockError, uptime)
+		}
+	}
+}
+
+func TestStalledRecorderDoesNotReportUnsentRecordsAsSent(t *testing.T) {
+	recorder, stop := startRecorder(t, t.TempDir(), &fakeShard{})
+	defer stop()
+	if recorder.send(t.Context(), recorder.Encode(new(Record)), -time.Second) == nil {
+		t.Error("send succeeded without a request")
+	}
 }

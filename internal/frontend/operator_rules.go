@@ -39,6 +39,9 @@ func (c *RuleChange) AddSubjects(subjects *admin.Subjects) {
 		if quota.Kind(rule.Kind).HasAccount() && len(parts) > 0 {
 			subjects.Account, parts = parts[0], parts[1:]
 		}
+		if normalized, err := profile.NormalizeBlockedName(strings.TrimSpace(rule.Subject)); rule.Kind == shardapi.RuleBlockedName && err == nil {
+			parts = []string{normalized}
+		}
 		if rule.Kind != shardapi.RuleBlockedKey {
 			subjects.Names = append(subjects.Names, parts...)
 		}

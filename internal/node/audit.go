@@ -20,7 +20,8 @@ import (
 // audit.Append go to the log.
 func (n *node) startAudit() (stop func(), err error) {
 	settings := audit.RecorderConfig{
-		Node: n.config.Name, SpoolDirectory: datadir.GetAuditSpoolPath(n.config), Now: n.loop.Now, Logger: n.logger, Registerer: n.registry,
+		Node: n.config.Name, SpoolDirectory: datadir.GetAuditSpoolPath(n.config), Now: n.loop.Now, CheckClock: n.loop.CheckClock,
+		Logger: n.logger, Registerer: n.registry,
 	}
 	if slices.Contains([]config.Role{config.RoleFrontend, config.RoleShard, config.RoleSequencer}, n.config.Role) {
 		settings.ListShards, settings.FirstShard = n.groups.NewShardLister(), n.config.Member.ShardIndex

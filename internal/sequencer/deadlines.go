@@ -186,7 +186,7 @@ func (c *deadlineChecker) revokeLateEntries(revocations []sequencerapi.Revocatio
 		done(nil)
 		return
 	}
-	c.detector.proposeChecked(&state.Command{KeyScan: &state.KeyScanResult{Revocations: revocations}}, func(_ any, err error) {
+	c.detector.proposeChecked(&state.Command{KeyScan: &state.KeyScanResult{Revocations: revocations, Cause: sequencerapi.CauseDeadline}}, func(_ any, err error) {
 		if err == nil {
 			c.logLateEntries(revocations[0].Serial, len(revocations))
 		}

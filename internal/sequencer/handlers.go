@@ -36,6 +36,8 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
 	handleAsVerifiedLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetRenewalSchedule, withCurrentState((*leader).handleGetRenewalSchedule))
+	handleAsVerifiedLeader(s, mux, sequencerapi.ListOutbox, (*leader).handleListOutbox)
+	handleAsVerifiedLeader(s, mux, sequencerapi.DeleteOutboxEntries, (*leader).handleDeleteOutboxEntries)
 	handleAsLeader(s, mux, sequencerapi.GetOverview, withCurrentState((*leader).handleGetOverview))
 	handleAsVerifiedLeader(s, mux, sequencerapi.ListCertificateNames, (*leader).handleListCertificateNames)
 	handleAsVerifiedLeader(s, mux, sequencerapi.AddSetBlock, withCurrentState((*leader).handleAddSetBlock))

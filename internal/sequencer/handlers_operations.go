@@ -52,7 +52,10 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 	}
 	revocation := &state.RevocationCommand{Revocation: sequencerapi.Revocation{
 		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID, IsByOperator: request.IsByOperator,
-	}}
+	}, Cause: sequencerapi.CauseSubscriber, AuditRecord: request.AuditRecord}
+	if request.IsByOperator {
+		revocation.Cause = sequencerapi.CauseOperator
+	}
 	finish := replyWhenListed(l, reply)
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash, IsByOperator: request.IsByOperator}

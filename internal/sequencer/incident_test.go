@@ -264,7 +264,7 @@ func TestRevokedMemberKeepsItsReplacement(t *testing.T) {
 	checkCounts("after all three", sequencerapi.IncidentCounts{Expired: 1, Replaced: 1, RevokedReplaced: 1})
 
 	requests := listMembers(t, cluster).PlanRevocation(reasonSuperseded, func(member sequenceradmin.Member) bool { return member.State != sequencerapi.StateRevoked })
-	testutil.Must(callLeader(cluster, sequencerapi.RevokeSets, (*sequencerapi.RevokeSetsRequest)(&requests[0])))
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeSets, &requests[0].RevokeSetsRequest))
 	waitForCRLEntry(t, cluster, members[2])
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/logstore"
@@ -187,6 +188,9 @@ func readSpans(logs []*logstore.Log, outcomes []state.Outcome) (*sequencerapi.Aw
 			spans[i].LeafHashes, spans[i].IsPruned = make([]mtc.Hash, found.Count), true
 		} else if err != nil {
 			return nil, markUnavailable(err)
+		}
+		if found.IsExpired || len(found.Revoked) > 0 {
+			spans[i].LoggedHashes = slices.Clone(spans[i].LeafHashes)
 		}
 		for offset, hash := range spans[i].LeafHashes {
 			if found.IsExpired && hash != mtc.HashLeaf(mtc.NullEntry()) {

@@ -97,3 +97,22 @@ func TestEvidenceIsStoredOnceUntilItsRetentionEnds(t *testing.T) {
 		t.Errorf("the evidence %q has outlasted its retention", value)
 	}
 }
+
+func TestRecordOfAWrongClockIsDatedByItsAge(t *testing.T) {
+	f := newFixture(t)
+	f.createOrder("a.test")
+	now, uptime := f.getTime().Unix(), audit.Uptime{ProcessID: 1, Elapsed: 2 * time.Hour}
+	const wrongAge = 2 * 24 * 3600
+	var records []byte
+	for _, recorded := range []*audit.Uptime{{ProcessID: 1, Elapsed: time.Hour}, {ProcessID: 2, Elapsed: time.Hour}, nil} {
+		records = append(records, rpc.Encode(&audit.Record{Kind: audit.KindNodeStarted, Time: now - wrongAge, NodeDetail: &audit.NodeDetail{Uptime: recorded}})...)
+	}
+	call(f, audit.Append, &audit.AppendRequest{Records: records, Uptime: &uptime})
+	var minutes []int64
+	testutil.RequireNoError(t, audit.VisitRecords(call(f, audit.Find, &audit.FindRequest{Trail: audit.TrailOperations}).Records, func(record *audit.Record, _ []byte) {
+		minutes = append(minutes, (now-record.Time+30)/60)
+	}))
+	if expected := []int64{60, wrongAge / 60, wrongAge / 60}; !slices.Equal(minutes, expected) {
+		t.Errorf("the records are %d minutes old, expected %d", minutes, expected)
+	}
+}

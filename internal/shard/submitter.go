@@ -242,6 +242,9 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*stat
 		err := state.ScanIssuances(s.replica.BufferedState(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
 			if issuance.LeafHash != hashes[0] || issuance.HasExpired(s.stampTime) {
 				command.Rejected = append(command.Rejected, issuance.Order)
+				if offset := int(count) - len(hashes); issuance.LeafHash == hashes[0] || offset < len(reported.LoggedHashes) && issuance.LeafHash == reported.LoggedHashes[offset] {
+					command.LoggedRejections = append(command.LoggedRejections, issuance.Order)
+				}
 			} else {
 				issued = append(issued, issuance.Order)
 			}

@@ -99,6 +99,8 @@ type Span struct {
 	FirstSerial   mtc.Serial
 	LeafHashes    []mtc.Hash
 	IsPruned      bool // Then even a null entry has the zero hash.
+	// LoggedHashes is LeafHashes with the log's hashes of the revoked and expired entries too. It is empty if the span has none.
+	LoggedHashes []mtc.Hash
 }
 
 // SerialRequest names a log entry.

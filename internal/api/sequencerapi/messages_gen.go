@@ -19,10 +19,10 @@ func (z *AccountBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Position.Term)
 	o = msgp.AppendUint64(o, z.Position.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
-	for za0017 := range z.Records {
-		o, err = z.Records[za0017].MarshalMsg(o)
+	for za0019 := range z.Records {
+		o, err = z.Records[za0019].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Records", za0017)
+			err = msgp.WrapError(err, "Records", za0019)
 			return
 		}
 	}
@@ -99,10 +99,10 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Records = make([]AccountRecord, zb0003)
 		}
-		for za0017 := range z.Records {
-			bts, err = z.Records[za0017].UnmarshalMsg(bts)
+		for za0019 := range z.Records {
+			bts, err = z.Records[za0019].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Records", za0017)
+				err = msgp.WrapError(err, "Records", za0019)
 				return
 			}
 		}
@@ -124,8 +124,8 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountBatch) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0017 := range z.Records {
-		s += z.Records[za0017].Msgsize()
+	for za0019 := range z.Records {
+		s += z.Records[za0019].Msgsize()
 	}
 	return
 }
@@ -4073,6 +4073,375 @@ func (z *NextLogRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *OutboxDeletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+	for za0001 := range z.Positions {
+		o = msgp.AppendUint64(o, uint64(z.Positions[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutboxDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Positions")
+			return
+		}
+		if cap(z.Positions) >= int(zb0002) {
+			z.Positions = (z.Positions)[:zb0002]
+		} else {
+			z.Positions = make([]EventPosition, zb0002)
+		}
+		for za0001 := range z.Positions {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Positions", za0001)
+					return
+				}
+				z.Positions[za0001] = EventPosition(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutboxDeletion) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutboxEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint64(o, uint64(z.Serial))
+	o = msgp.AppendInt(o, z.Reason)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendString(o, z.Cause)
+	o = msgp.AppendBytes(o, z.AuditRecord)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutboxEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = EventPosition(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+			z.Serial = mtc.Serial(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reason, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AuditRecord, bts, err = msgp.ReadBytesBytes(bts, z.AuditRecord)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutboxEntry) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.Cause) + msgp.BytesPrefixSize + len(z.AuditRecord)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutboxItem) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Entry.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Entry")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.LeafHash)[:])
+	o = msgp.AppendBytes(o, z.LogEntry)
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutboxItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.LeafHash)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "LeafHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogEntry, bts, err = msgp.ReadBytesBytes(bts, z.LogEntry)
+		if err != nil {
+			err = msgp.WrapError(err, "LogEntry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutboxItem) Msgsize() (s int) {
+	s = 1 + z.Entry.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.LogEntry) + z.Location.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutboxPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
+	for za0001 := range z.Items {
+		o, err = z.Items[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Items", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Next))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutboxPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Items")
+			return
+		}
+		if cap(z.Items) >= int(zb0002) {
+			z.Items = (z.Items)[:zb0002]
+		} else {
+			z.Items = make([]OutboxItem, zb0002)
+		}
+		for za0001 := range z.Items {
+			bts, err = z.Items[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+			z.Next = EventPosition(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutboxPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Items {
+		s += z.Items[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z OutboxRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Start))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutboxRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = EventPosition(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OutboxRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -6036,14 +6405,15 @@ func (z RevokeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RevokeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendBool(o, z.BlockKey)
 	o = msgp.AppendUint64(o, z.RequestID)
 	o = msgp.AppendBool(o, z.IsByOperator)
 	o = msgp.AppendBytes(o, z.ExpectedEntry)
+	o = msgp.AppendBytes(o, z.AuditRecord)
 	return
 }
 
@@ -6108,6 +6478,14 @@ func (z *RevokeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AuditRecord, bts, err = msgp.ReadBytesBytes(bts, z.AuditRecord)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6122,7 +6500,7 @@ func (z *RevokeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExpectedEntry)
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExpectedEntry) + msgp.BytesPrefixSize + len(z.AuditRecord)
 	return
 }
 
@@ -7287,8 +7665,8 @@ func (z *SignedSubtree) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Span) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.FirstSequence)
 	o = msgp.AppendUint64(o, uint64(z.FirstSerial))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LeafHashes)))
@@ -7296,6 +7674,10 @@ func (z *Span) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (z.LeafHashes[za0001])[:])
 	}
 	o = msgp.AppendBool(o, z.IsPruned)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LoggedHashes)))
+	for za0003 := range z.LoggedHashes {
+		o = msgp.AppendBytes(o, (z.LoggedHashes[za0003])[:])
+	}
 	return
 }
 
@@ -7357,6 +7739,27 @@ func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LoggedHashes")
+			return
+		}
+		if cap(z.LoggedHashes) >= int(zb0004) {
+			z.LoggedHashes = (z.LoggedHashes)[:zb0004]
+		} else {
+			z.LoggedHashes = make([]mtc.Hash, zb0004)
+		}
+		for za0003 := range z.LoggedHashes {
+			bts, err = msgp.ReadExactBytes(bts, (z.LoggedHashes[za0003])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "LoggedHashes", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7371,7 +7774,7 @@ func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Span) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.LeafHashes) * (32 * (msgp.ByteSize))) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.LeafHashes) * (32 * (msgp.ByteSize))) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.LoggedHashes) * (32 * (msgp.ByteSize)))
 	return
 }
 

@@ -46,6 +46,8 @@ type RevokeRequest struct {
 	IsByOperator bool
 	// ExpectedEntry is optional. If the log has it at Serial, the sequencer reads no bundle.
 	ExpectedEntry []byte
+	// AuditRecord is optional. It is the encoded record of package audit for this request, if that changes anything.
+	AuditRecord []byte
 }
 
 // RevokeReply reports the outcome of a revocation.

@@ -3,10 +3,8 @@ package certificates
 import (
 	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -32,12 +30,11 @@ type Revoker struct {
 	records     *Records
 	blockedKeys *blockedkeys.Set
 	recorder    *audit.Recorder
-	logger      *slog.Logger
 }
 
 // NewRevoker returns a revoker that adds compromised keys to blockedKeys.
-func NewRevoker(view *cluster.View, records *Records, blockedKeys *blockedkeys.Set, recorder *audit.Recorder, logger *slog.Logger) *Revoker {
-	return &Revoker{view: view, records: records, blockedKeys: blockedKeys, recorder: recorder, logger: logger}
+func NewRevoker(view *cluster.View, records *Records, blockedKeys *blockedkeys.Set, recorder *audit.Recorder) *Revoker {
+	return &Revoker{view: view, records: records, blockedKeys: blockedKeys, recorder: recorder}
 }
 
 // Revoke implements RFC 8555, Section 7.6. key has signed request; it is that of signer, unless signer is nil.
@@ -68,16 +65,13 @@ func (r *Revoker) Revoke(ctx *call.Context, signer *accounts.Account, key *jws.K
 	routes := record.Issuer.Routes
 	reply, err := sequencerapi.Revoke.Call(&routes.Sequencer, &sequencerapi.RevokeRequest{
 		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(), ExpectedEntry: record.Encoded,
+		AuditRecord: r.recorder.Encode(newRevocationRecord(ctx, audit.KindCertificateRevoked, request.Reason, blockKey)),
 	}, ctx.GetTimeout())
 	if err != nil {
 		return err
 	}
 	if blockKey {
 		r.blockedKeys.Add(record.Entry.PublicKeyInfoHash)
-	}
-	if !reply.AlreadyRevoked {
-		waitForRecord := r.startRevocationRecord(ctx, request.Reason, blockKey)
-		defer waitForRecord()
 	}
 	// Only a reader's copy outlasts a restore of the sequencer, and shows in the client's next request.
 	if _, err := readerapi.GetStatus.Call(&routes.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, ctx.GetTimeout()); err != nil {
@@ -155,16 +149,4 @@ func (r *Revoker) RecordRequest(ctx *call.Context, isRevoked bool, reason int, b
 		return fmt.Errorf("%w: the audit trail cannot record the revocation: %w", rpc.ErrUnavailable, err)
 	}
 	return nil
-}
-
-// startRevocationRecord records the outcome of a revocation, and returns a function that waits for that.
-func (r *Revoker) startRevocationRecord(ctx *call.Context, reason int, blocksKey bool) (wait func()) {
-	record := newRevocationRecord(ctx, audit.KindCertificateRevoked, reason, blocksKey)
-	var group sync.WaitGroup
-	group.Go(func() {
-		if err := r.recorder.RecordInRequest(record); err != nil {
-			r.logger.Error("storing the audit record of a revocation failed", "serial", record.Serials[0].Format(), "error", err)
-		}
-	})
-	return group.Wait
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/api/nodeapi"
-	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/liveconfig"
@@ -58,6 +58,13 @@ func (e *Environment) startSequencer() (*Role, error) {
 	}
 	operations.Register(e.Admin)
 	e.registerRecovery(replica.Replica(), operations)
+	outbox := &sequenceradmin.OutboxSender{
+		Sequencer: operations.Sequencer, IsLeader: func() bool { return replica.Status().Leader }, ListShards: e.Groups.ListShards,
+		CAIndex: operations.CAIndex, Send: e.Recorder.Send, Logger: e.Logger,
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var sender sync.WaitGroup
+	sender.Go(func() { outbox.Run(ctx) })
 	mirrorMonitor := replica.StartMirrorMonitor()
 	started := e.newReplicaRole(replica.Replica(), func() nodeapi.RoleStatus {
 		status := replica.Status()
@@ -66,7 +73,11 @@ func (e *Environment) startSequencer() (*Role, error) {
 			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: outage,
 			Warnings: append(warnings, *listed.warnings.Load()...),
 		}
-	}, replica.Close)
+	}, func() error {
+		cancel()
+		sender.Wait()
+		return replica.Close()
+	})
 	started.Reload = func(settings *config.Node, _ *liveconfig.Keys) error {
 		listed.load(settings, e.Keys.Trust)
 		return nil
@@ -98,7 +109,7 @@ func (e *Environment) buildSequencerConfig() (built sequencer.Config, err error)
 		ListReaders:         e.Network.ListOwnReaders,
 		ListOtherSequencers: func() []rpc.Caller { return e.Groups.GetSequencers().Others },
 		ConfirmCAs:          e.Network.Topology.ConfirmCAs,
-		Observer:            revocation.Observer{OnCRLsSigned: e.recordCRLs, OnKeyMatchesRevoked: e.recordKeyScan},
+		Observer:            revocation.Observer{OnCRLsSigned: e.recordCRLs},
 		EvidenceRetention:   cluster.ACME.GetEvidenceRetention(),
 	}
 	for index, mirror := range cluster.Mirrors {
@@ -122,13 +133,4 @@ func (e *Environment) recordCRLs(number uint64, crls [][]byte) {
 		sizes = append(sizes, len(crl))
 	}
 	go e.SpoolRecord(audit.NewNodeRecord(audit.KindCRLsSigned, map[string]any{"crl_number": number, "sizes": sizes}, nil))
-}
-
-// recordKeyScan may be called on the loop.
-func (e *Environment) recordKeyScan(revocations []sequencerapi.Revocation) {
-	record := audit.NewNodeRecord(audit.KindCertificateRevoked, map[string]any{"reason": sequencerapi.ReasonKeyCompromise, "cause": "blocked key"}, nil)
-	for _, revocation := range revocations {
-		record.Serials = append(record.Serials, revocation.Serial)
-	}
-	go e.SpoolRecord(record)
 }

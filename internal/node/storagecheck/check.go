@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/logstore"
@@ -56,6 +57,7 @@ func (c *checker) checkDirectory(ctx context.Context) error {
 		return c.checkWALArchive(ctx)
 	}
 	targets, hasRecord := c.checkState()
+	c.report.addProblem("audit records", audit.CheckSpool(datadir.GetAuditSpoolPath(c.node.Config)))
 	if hasRecord {
 		c.report.ArchiveDistance = c.measureArchiveDistance(ctx)
 	}

@@ -76,12 +76,7 @@ func (k *KeyScanner) continueKeyScan(scan *keyScan, finish func(error)) {
 			proceed(nil)
 			return
 		}
-		k.commit(&state.Command{KeyScan: &state.KeyScanResult{Revocations: matches}}, func(err error) {
-			if err == nil && k.OnKeyMatchesRevoked != nil {
-				k.OnKeyMatchesRevoked(matches)
-			}
-			proceed(err)
-		})
+		k.commit(&state.Command{KeyScan: &state.KeyScanResult{Revocations: matches, Cause: sequencerapi.CauseBlockedKey}}, proceed)
 	})
 }
 

@@ -39,11 +39,9 @@ type Config struct {
 	Observer
 }
 
-// Observer is notified on the loop. Each field may be nil.
+// Observer is notified on the loop. Its field may be nil.
 type Observer struct {
 	OnCRLsSigned func(number uint64, crls [][]byte)
-	// OnKeyMatchesRevoked is called with certificates that were revoked because their key is blocked.
-	OnKeyMatchesRevoked func([]sequencerapi.Revocation)
 }
 
 func (c *Config) commit(command *state.Command, done func(error)) {

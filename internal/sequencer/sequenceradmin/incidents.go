@@ -47,8 +47,12 @@ func (r *SetBlockRequest) Summarize() any {
 	return map[string]any{"set_id": r.SetID, "count": r.Serials.Count()}
 }
 
-// RevokeSetsRequest is a sequencerapi.RevokeSetsRequest whose data is not logged.
-type RevokeSetsRequest sequencerapi.RevokeSetsRequest
+// RevokeSetsRequest is a sequencerapi.RevokeSetsRequest whose data is not logged. The audit trail records its incident.
+type RevokeSetsRequest struct {
+	sequencerapi.RevokeSetsRequest
+	IncidentName string
+	SetID        uint64
+}
 
 // LogValue implements slog.LogValuer.
 func (r RevokeSetsRequest) LogValue() slog.Value {
@@ -72,7 +76,7 @@ func (r *RevokeSetsRequest) Summarize() any {
 	for _, revoked := range r.Sets {
 		sets = append(sets, map[string]int{"reason": revoked.Reason, "count": revoked.Serials.Count()})
 	}
-	return map[string]any{"sets": sets}
+	return map[string]any{"incident_name": r.IncidentName, "set_id": r.SetID, "sets": sets}
 }
 
 // SerialList is ascending.
@@ -108,7 +112,7 @@ func (s *Service) registerIncidents(server *admin.Server) {
 		return sequencerapi.ListIncidents.Call(s.Sequencer, &rpc.Empty{}, callTimeout)
 	})
 	RevokeSets.Handle(server, func(_ context.Context, request *RevokeSetsRequest) (*admin.Empty, error) {
-		return forwardOperation(s, sequencerapi.RevokeSets, (*sequencerapi.RevokeSetsRequest)(request))
+		return forwardOperation(s, sequencerapi.RevokeSets, &request.RevokeSetsRequest)
 	})
 	RecordIncidentSample.HandleQuery(server, func(_ context.Context, sample *sequencerapi.IncidentSample) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.RecordIncidentSample, sample)

@@ -21,6 +21,7 @@ type Member struct {
 
 // MemberList contains the certificates of an incident whose entries are retained.
 type MemberList struct {
+	window       *sequencerapi.RenewalWindow
 	pages        []memberPage // ascending
 	replacements []ReplacementState
 }
@@ -34,7 +35,7 @@ type memberPage struct {
 // A revoked member still needs a replacement of its own. Otherwise, after a part of an incident is revoked, its
 // replacements would count again for the other servers with the same names.
 func (c *ReplacementCounter) ListMembers(ctx context.Context, window *sequencerapi.RenewalWindow) (*MemberList, error) {
-	list := new(MemberList)
+	list := &MemberList{window: window}
 	replacements, err := c.compareNames(ctx, window,
 		func(names *sequencerapi.CertificateNames, firstIndex uint32) {
 			if len(names.Serials) > 0 {
@@ -89,7 +90,7 @@ func (l *MemberList) PlanRevocation(reason int, isSelected func(Member) bool) (r
 		}
 		start := sequencerapi.GetBlockStart(member.Serial)
 		if len(requests) == 0 || requests[len(requests)-1].Sets[0].Serials.Start != start {
-			requests = append(requests, RevokeSetsRequest{})
+			requests = append(requests, RevokeSetsRequest{IncidentName: l.window.IncidentName, SetID: l.window.SetID})
 		}
 		request, partition := &requests[len(requests)-1], sequencerapi.SelectCRLPartition(time.Unix(member.NotAfter, 0))
 		index := slices.IndexFunc(request.Sets, func(revoked sequencerapi.RevokedSet) bool {

@@ -25,6 +25,7 @@ const (
 	prefixDeferred   = 'D' // hash of the value: sequencerapi.Event
 	prefixAges       = 'T' // retention.Timeline
 	prefixSample     = 'I' // set ID, incident name, 0, interval: sequencerapi.IncidentSample
+	prefixOutbox     = 'O' // position: sequencerapi.OutboxEntry
 	prefixAccounts   = 'A' // shard, part: see partCopyPosition
 )
 

@@ -232,6 +232,8 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return nil, revoker{m}.applyRevokedSets(batch, c.RevokedSets, c.Time)
 	case c.IncidentSample != nil:
 		return nil, applySample(batch, c.IncidentSample, c.Time)
+	case c.OutboxDeletion != nil:
+		return nil, deleteOutboxEntries(batch, c.OutboxDeletion)
 	case c.CRL != nil:
 		return revoker{m}.applyCRL(c.CRL, c.Time), nil
 	case c.Accounts != nil:

@@ -143,8 +143,8 @@ func (z *Certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -185,21 +185,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Revocation == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Revocation.Revocation.MarshalMsg(o)
+		o, err = z.Revocation.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Revocation", "Revocation")
+			err = msgp.WrapError(err, "Revocation")
 			return
-		}
-		if z.Revocation.BlockedKey == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Revocation.BlockedKey.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Revocation", "BlockedKey")
-				return
-			}
 		}
 	}
 	if z.KeyScan == nil {
@@ -342,6 +331,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.OutboxDeletion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OutboxDeletion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OutboxDeletion")
+			return
+		}
+	}
 	return
 }
 
@@ -448,47 +446,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Revocation == nil {
 				z.Revocation = new(RevocationCommand)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Revocation.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revocation")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = z.Revocation.Revocation.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Revocation", "Revocation")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Revocation.BlockedKey = nil
-				} else {
-					if z.Revocation.BlockedKey == nil {
-						z.Revocation.BlockedKey = new(sequencerapi.BlockedKey)
-					}
-					bts, err = z.Revocation.BlockedKey.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Revocation", "BlockedKey")
-						return
-					}
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -561,19 +522,19 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CRL == nil {
 				z.CRL = new(CRLRecord)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CRL")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0002 > 0 {
 				z.CRL.Number, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CRL", "Number")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				z.CRL.ThisUpdate, bts, err = msgp.ReadInt64Bytes(bts)
@@ -581,7 +542,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "ThisUpdate")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				bts, err = z.CRL.NextEvent.UnmarshalMsg(bts)
@@ -589,10 +550,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "NextEvent")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -722,19 +683,19 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Reopening == nil {
 				z.Reopening = new(Reopening)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reopening")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				z.Reopening.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reopening", "LogNumber")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				bts, err = z.Reopening.EventEnd.UnmarshalMsg(bts)
@@ -742,7 +703,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reopening", "EventEnd")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.Reopening.HaltReason, bts, err = msgp.ReadStringBytes(bts)
@@ -750,10 +711,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reopening", "HaltReason")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -766,13 +727,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevocationLimit")
 				return
 			}
-			z.RevocationLimit = mtc.Serial(zb0005)
+			z.RevocationLimit = mtc.Serial(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -793,16 +754,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RepeatedEvents")
 			return
 		}
-		if cap(z.RepeatedEvents) >= int(zb0006) {
-			z.RepeatedEvents = (z.RepeatedEvents)[:zb0006]
+		if cap(z.RepeatedEvents) >= int(zb0005) {
+			z.RepeatedEvents = (z.RepeatedEvents)[:zb0005]
 		} else {
-			z.RepeatedEvents = make([]sequencerapi.Event, zb0006)
+			z.RepeatedEvents = make([]sequencerapi.Event, zb0005)
 		}
 		for za0001 := range z.RepeatedEvents {
 			bts, err = z.RepeatedEvents[za0001].UnmarshalMsg(bts)
@@ -833,16 +794,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RevokedSets")
 			return
 		}
-		if cap(z.RevokedSets) >= int(zb0007) {
-			z.RevokedSets = (z.RevokedSets)[:zb0007]
+		if cap(z.RevokedSets) >= int(zb0006) {
+			z.RevokedSets = (z.RevokedSets)[:zb0006]
 		} else {
-			z.RevokedSets = make([]sequencerapi.RevokedSet, zb0007)
+			z.RevokedSets = make([]sequencerapi.RevokedSet, zb0006)
 		}
 		for za0002 := range z.RevokedSets {
 			bts, err = z.RevokedSets[za0002].UnmarshalMsg(bts)
@@ -900,6 +861,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OutboxDeletion = nil
+		} else {
+			if z.OutboxDeletion == nil {
+				z.OutboxDeletion = new(sequencerapi.OutboxDeletion)
+			}
+			bts, err = z.OutboxDeletion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OutboxDeletion")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -938,12 +918,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Revocation == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Revocation.Revocation.Msgsize()
-		if z.Revocation.BlockedKey == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Revocation.BlockedKey.Msgsize()
-		}
+		s += z.Revocation.Msgsize()
 	}
 	if z.KeyScan == nil {
 		s += msgp.NilSize
@@ -1017,14 +992,19 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Restrictions.Msgsize()
 	}
+	if z.OutboxDeletion == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OutboxDeletion.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
 	for za0001 := range z.Revocations {
 		o, err = z.Revocations[za0001].MarshalMsg(o)
@@ -1035,6 +1015,7 @@ func (z *KeyScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.ScannedKeyCount)
 	o = msgp.AppendUint64(o, uint64(z.CheckedSerial))
+	o = msgp.AppendString(o, z.Cause)
 	return
 }
 
@@ -1088,6 +1069,14 @@ func (z *KeyScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1106,7 +1095,7 @@ func (z *KeyScanResult) Msgsize() (s int) {
 	for za0001 := range z.Revocations {
 		s += z.Revocations[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.Uint64Size
+	s += msgp.IntSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Cause)
 	return
 }
 
@@ -1439,8 +1428,8 @@ func (z *Reopening) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RevocationCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Revocation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revocation")
@@ -1455,6 +1444,8 @@ func (z *RevocationCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Cause)
+	o = msgp.AppendBytes(o, z.AuditRecord)
 	return
 }
 
@@ -1494,6 +1485,22 @@ func (z *RevocationCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AuditRecord, bts, err = msgp.ReadBytesBytes(bts, z.AuditRecord)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1514,6 +1521,7 @@ func (z *RevocationCommand) Msgsize() (s int) {
 	} else {
 		s += z.BlockedKey.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Cause) + msgp.BytesPrefixSize + len(z.AuditRecord)
 	return
 }
 

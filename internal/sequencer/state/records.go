@@ -60,6 +60,8 @@ type Command struct {
 	CompressedRun []byte `msg:",zerocopy"`
 	// Restrictions stands for a field of the second group.
 	Restrictions *sequencerapi.RestrictionBatch
+	// OutboxDeletion stands for a field of the second group.
+	OutboxDeletion *sequencerapi.OutboxDeletion
 }
 
 // Seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -82,6 +84,9 @@ type Certification struct {
 type RevocationCommand struct {
 	Revocation sequencerapi.Revocation
 	BlockedKey *sequencerapi.BlockedKey
+	// Cause and AuditRecord are for the sequencerapi.OutboxEntry.
+	Cause       string
+	AuditRecord []byte
 }
 
 // Reopening is a halt that also undoes the moves after log LogNumber.
@@ -97,6 +102,7 @@ type KeyScanResult struct {
 	Revocations     []sequencerapi.Revocation
 	ScannedKeyCount int        // set in the last part
 	CheckedSerial   mtc.Serial // raises summary.CheckedSerial
+	Cause           string     // for each sequencerapi.OutboxEntry
 }
 
 // CRLRecord fixes the number and contents of one set of CRLs (I1): the revocations below NextEvent.

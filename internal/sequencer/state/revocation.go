@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,6 +26,7 @@ var ErrRangeLimit = fmt.Errorf("%w: the limit of %d revoked ranges with unexpire
 type revoker struct{ *Machine }
 
 func (m revoker) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now int64) (any, error) {
+	entry := &sequencerapi.OutboxEntry{Position: m.NextEvent, Serial: c.Revocation.Serial, Reason: c.Revocation.Reason, Time: now, Cause: c.Cause, AuditRecord: c.AuditRecord}
 	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
 	if err != nil {
 		return nil, err
@@ -33,7 +35,7 @@ func (m revoker) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now 
 	if c.BlockedKey != nil && !m.blockedKeys[c.BlockedKey.Hash] {
 		isOwn, err = true, m.addEvent(batch, sequencerapi.Event{BlockedKey: c.BlockedKey})
 	}
-	return &sequencerapi.RevokeReply{AlreadyRevoked: !isOwn, NextEvent: m.NextEvent}, err
+	return &sequencerapi.RevokeReply{AlreadyRevoked: !isOwn, NextEvent: m.NextEvent}, errors.Join(err, m.addOutboxEntry(batch, entry))
 }
 
 // revokeCertificate records revocation unless the certificate is revoked for as strong a reason. It
@@ -58,7 +60,9 @@ func (m revoker) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.
 
 func (m revoker) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now int64) error {
 	for _, revocation := range result.Revocations {
-		if _, err := m.revokeCertificate(batch, revocation, now); err != nil {
+		entry := &sequencerapi.OutboxEntry{Position: m.NextEvent, Serial: revocation.Serial, Reason: revocation.Reason, Time: now, Cause: result.Cause}
+		_, err := m.revokeCertificate(batch, revocation, now)
+		if err := errors.Join(err, m.addOutboxEntry(batch, entry)); err != nil {
 			return err
 		}
 	}

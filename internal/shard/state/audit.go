@@ -7,6 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/audit"
+	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
@@ -48,8 +49,14 @@ func (a *AuditTrails) appendDerivedRecord(batch *writebuffer.Buffer, record *aud
 	}
 }
 
+// appendRecords dates a record by its age if the clock of its node was wrong.
 func (a *AuditTrails) appendRecords(batch *writebuffer.Buffer, now time.Time, request *audit.AppendRequest) error {
 	return audit.VisitRecords(request.Records, func(record *audit.Record, _ []byte) {
+		if detail := record.NodeDetail; detail != nil && detail.Uptime != nil && request.Uptime != nil && detail.Uptime.ProcessID == request.Uptime.ProcessID {
+			if derived := now.Add(detail.Uptime.Elapsed - request.Uptime.Elapsed); derived.Sub(time.Unix(record.Time, 0)).Abs() > clock.MaxOffset {
+				record.Time = derived.Unix()
+			}
+		}
 		if record.Time > now.Add(MaxTimestampLead).Unix() { // A wrong clock would keep all later segments from expiring.
 			record.Time = now.Unix()
 		}
@@ -145,7 +152,7 @@ func (a *AuditTrails) recordOutcomes(batch *writebuffer.Buffer, now time.Time, c
 	if a.metadata.Layout == nil {
 		return nil
 	}
-	spans, rejected := command.Spans, command.Rejected
+	spans, rejected, logged := command.Spans, command.Rejected, command.LoggedRejections
 	location, last := audit.EvidenceLocation{Epoch: command.Epoch, Index: spans[0].FirstSequence}, spans[len(spans)-1]
 	var serials [1]mtc.Serial
 	return ScanIssuances(batch, command.Epoch, location.Index, last.FirstSequence+last.Count, func(issuance *shardapi.Issuance) bool {
@@ -163,6 +170,10 @@ func (a *AuditTrails) recordOutcomes(batch *writebuffer.Buffer, now time.Time, c
 		}
 		for _, validation := range issuance.Validations {
 			record.Methods |= audit.NewMethodSet(validation.Type)
+		}
+		if len(logged) > 0 && logged[0] == issuance.Order { // The CA has issued it, although the subscriber does not receive it.
+			a.appendDerivedRecord(batch, record)
+			logged = logged[1:]
 		}
 		if len(rejected) > 0 && rejected[0] == issuance.Order {
 			record.Kind, record.Problem, rejected = audit.KindIssuanceRejected, newRejectedEntryProblem(), rejected[1:]

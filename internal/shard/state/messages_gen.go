@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CertifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -69,6 +69,14 @@ func (z *CertifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.ClockStep)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LoggedRejections)))
+	for za0004 := range z.LoggedRejections {
+		o, err = z.LoggedRejections[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LoggedRejections", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -267,6 +275,27 @@ func (z *CertifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LoggedRejections")
+			return
+		}
+		if cap(z.LoggedRejections) >= int(zb0006) {
+			z.LoggedRejections = (z.LoggedRejections)[:zb0006]
+		} else {
+			z.LoggedRejections = make([]shardapi.OrderID, zb0006)
+		}
+		for za0004 := range z.LoggedRejections {
+			bts, err = z.LoggedRejections[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LoggedRejections", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -306,7 +335,10 @@ func (z *CertifiedCommand) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0004 := range z.LoggedRejections {
+		s += z.LoggedRejections[za0004].Msgsize()
+	}
 	return
 }
 

@@ -124,6 +124,8 @@ type CertifiedCommand struct {
 	Layout *Layout
 	// ClockStep comes with SetsTime. It is the part of the advance in which the leader has not run, and no counter expires.
 	ClockStep time.Duration
+	// LoggedRejections lists those of Rejected whose entry is in the log.
+	LoggedRejections []shardapi.OrderID
 }
 
 // Comparison raises Stream.ComparedEnd and Stream.UnverifiedEnd.
