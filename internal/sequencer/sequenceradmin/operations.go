@@ -30,6 +30,9 @@ const (
 // callTimeout covers a failover, and the last round before a move to the next log.
 const callTimeout = 30 * time.Second
 
+// maxCommandDelay covers the time between a command's own check of a window and the replica's: its audit record and a failover.
+const maxCommandDelay = 2 * callTimeout
+
 // RevokeRequest is described by sequencerapi.RevokeRequest.
 type RevokeRequest struct {
 	Serial   mtc.Serial `json:"serial"`
@@ -140,7 +143,7 @@ func (s *Service) SetWindow(ctx context.Context, window *RenewalWindow) (*admin.
 	}
 	if now, err := GetLeaderTime(list); err != nil {
 		return nil, err
-	} else if window.End.Before(now) {
+	} else if window.End.Add(maxCommandDelay).Before(now) {
 		return nil, fmt.Errorf("the window ends at %v, before the time of the sequencer's leader, %v", window.End.UTC(), now.UTC())
 	}
 	return forwardOperation(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
