@@ -48,6 +48,7 @@ func TestEachCertificateOfACompromisedKeyHasItsRecords(t *testing.T) {
 	for index, name := range names {
 		a.waitForOneRecord("certificate-revoked", owner, orders[index].URL, "--name", name)
 	}
+	a.requireText([]string{"--name", names[1]}, `"cause":"blocked key"`)
 	cluster.SignalNodes(syscall.SIGCONT, mirrors...)
 	for _, event := range []string{"certificate-issued", "issuance-refused"} {
 		a.waitForOneRecord(event, owner, orders[2].URL, "--name", names[2])

@@ -119,7 +119,7 @@ func TestAuditTrailRecordsEveryEvent(t *testing.T) {
 	serial := obtainCertificate(t, cluster.NewSubscriber(t), "compromised.test").Serial.Format()
 	runSequencerCommand(cluster, "revoke", "--serial", serial, "--reason", "keyCompromise")
 	a.requireText([]string{"--serial", serial}, "action=revoke")
-	a.waitForText([]string{"--serial", serial}, `"cause":"blocked key"`)
+	a.waitForText([]string{"--serial", serial}, `"cause":"operator"`)
 
 	cluster.StopNodes("sequencer-2")
 	replicas := cluster.ListNames(config.RoleShard)
