@@ -34,7 +34,7 @@ It always closes a log that has halted. Continuing one needed null entries for r
 - **Wrong guess:** that revoking a late claim stays right in a closed log. There a shard may skip sequence numbers, so an equal entry claimed a delivered certificate's index and revoked it
   (`TestLateClaimRevokesNoDeliveredCertificateWithAnEqualEntry`). The order of an abandoned entry fails anyway, so nothing is revoked now.
 - **Cost.** Without entries in seal records, an upload that is in flight during a loss of group and archive can complete on a mirror after `recover` has read it. That entry is then in the
-  closed log, without a certificate, and again in the next. It happened in 5 of the 80 rollback seeds. Failing every order from before the recovery would avoid it, at the expense of those orders.
+  closed log, without a certificate, and again in the next. It happened in 5 of the 80 rollback seeds. Failing every order from before the halt [now avoids it](fixes/recovery/leaf-in-two-logs.md), at the expense of those orders.
 - **Kept:** the comparison of closed logs, which opens a log again if a backup holds a move that was never committed. Without it the leader signs that log's last seal, which may be a second root.
 
 On 4 cores the log is limited by the CPU, so removing the entries shows only as CPU time. In three alternating runs of `mtca-sim log-bench --rate 300000 --duration 5s`, the second release certified

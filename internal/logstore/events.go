@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,10 +40,24 @@ func (x *EventIndex) Add(event *sequencerapi.Event) {
 	case event.RevokedRange != nil:
 		x.RevokedRanges = append(x.RevokedRanges, *event.RevokedRange)
 	case event.RenewalWindow != nil:
-		x.RenewalWindows = append(x.RenewalWindows, *event.RenewalWindow)
+		x.addRenewalWindow(event.RenewalWindow)
 	case event.GetBlock() != nil:
 		x.Sets.add(event)
 	}
+}
+
+// addRenewalWindow puts a repeated window before those that were set later, so that it replaces none of them.
+func (x *EventIndex) addRenewalWindow(window *sequencerapi.RenewalWindow) {
+	index := len(x.RenewalWindows)
+	for ; window.IsRepeated && index > 0; index-- {
+		if previous := &x.RenewalWindows[index-1]; cmp.Or(cmp.Compare(previous.SetAt, window.SetAt), cmp.Compare(previous.Number, window.Number)) <= 0 {
+			break
+		}
+	}
+	if index < len(x.RenewalWindows) {
+		x.RenewalWindows = slices.Clip(x.RenewalWindows) // Snapshots share the array.
+	}
+	x.RenewalWindows = slices.Insert(x.RenewalWindows, index, *window)
 }
 
 // GetLandmark returns a landmark of a log, whose number is at most that of the latest. Landmark 0

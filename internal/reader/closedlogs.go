@@ -67,13 +67,13 @@ type closedLogProgress struct {
 	isMissingEvents bool
 }
 
-// repeatRevocations sends the sequencer those of lost that block a key or revoke entries of logs. A later entry was not
+// repeatRevocations sends the sequencer those of lost that block a key, or revoke or reschedule entries of logs. A later entry was not
 // certified, so another certificate may have its serial number.
 func (f *follower) repeatRevocations(lost []sequencerapi.Event, logs []sequencerapi.LogHead) error {
 	var repeated []sequencerapi.Event
 	for _, event := range lost {
 		var certifiedEnd mtc.Serial
-		if logNumber := (event.GetRevokedEnd() - 1).LogNumber(); logNumber > 0 && int(logNumber) <= len(logs) {
+		if logNumber := (event.GetCoveredEnd() - 1).LogNumber(); logNumber > 0 && int(logNumber) <= len(logs) {
 			certifiedEnd = mtc.NewSerial(logNumber, logs[logNumber-1].Size)
 		}
 		if event = event.OmitUncertified(certifiedEnd); event.IsDeferrable(certifiedEnd) {

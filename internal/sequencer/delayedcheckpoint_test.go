@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/api/mirrorclient"
@@ -127,13 +128,17 @@ func (d *delayingCluster) restoreReplicas(whileStopped func()) {
 
 func TestCheckpointInFlightDuringARestoreGetsNoSecondRoot(t *testing.T) {
 	d := startDelayingCluster(t, rejectSealsOnMirrors)
-	d.signDelayedCheckpoint()
+	delayed, _ := d.signDelayedCheckpoint()
+	d.StepClock(time.Second) // notBefore counts seconds.
 	d.restoreReplicas(func() { backUp(d.Readers...) })
 	requireLogIsClosedForItsRecord(t, d.Cluster)
 	checkSealedSize(t, d.Cluster, delayedSize-1)
 	d.shard.Submit(d.shard.Orders[1:])
 	d.shard.AwaitCertified(d.shard.Orders)
-	d.CheckCertificates(d.shard.Orders...)
+	if delayed.LoggedHash != mtc.HashLeaf(mtc.NullEntry()) {
+		t.Errorf("the order of the delayed checkpoint has a second leaf at %s", delayed.Serial.Describe())
+	}
+	d.CheckCertificates(d.shard.Orders[0], d.shard.Issue(1)[0])
 }
 
 // pausedLeader has signed the checkpoint in request, whose seal the other replicas have lost.

@@ -130,6 +130,7 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 	}
 	move := func(bool) { l.propose(&state.Command{NextLog: request}, replyWithResult(reply)) }
 	if l.halted || request.LogNumber != l.log.Number {
+		request.LostNotBefore = l.computeLostNotBefore()
 		move(true)
 		return
 	}

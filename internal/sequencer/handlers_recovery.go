@@ -1,9 +1,12 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/clock"
+	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
@@ -43,25 +46,19 @@ func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*seque
 	}))
 }
 
+// computeLostNotBefore returns NextLogRequest.LostNotBefore. A lost history has ended before this halted leadership began, but a
+// frontend's clock may be ahead. The margin for that includes no entry from after the recovery.
+func (l *leader) computeLostNotBefore() int64 {
+	haltedTime := l.loop.Monotonic() - l.startTime
+	return l.loop.Now().Add(min(clock.MaxOffset-haltedTime, 0) - profile.Backdate).Unix()
+}
+
 // handleRepeatRevocations lets a reader revoke no serial number of the current log, which no lost history has shared.
 func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply func(*rpc.Empty, error)) {
-	closedEnd, expired := mtc.NewSerial(l.log.Number, 0), l.state.ListExpiredSizes()
+	expired := l.state.ListExpiredSizes()
 	for _, event := range list.Events {
-		if revoked := event.RevokedSet; revoked != nil {
-			if err := revoked.Validate(); err != nil {
-				reply(nil, newRejection("the event at position %#x is invalid: %v", event.Position, err))
-				return
-			}
-		}
-		first := mtc.NewSerial(1, 0)
-		isValid := event.Position >= sequencerapi.GetFirstEvent(1) && event.Position < sequencerapi.GetFirstEvent(l.log.Number) && event.IsDeferrable(closedEnd)
-		if revocation := event.Revocation; revocation != nil {
-			isValid = isValid && revocation.Serial >= first && sequencerapi.IsRevocationReason(revocation.Reason)
-		} else if revoked := event.RevokedRange; revoked != nil {
-			isValid = isValid && first <= revoked.Start && revoked.Start < revoked.End
-		}
-		if !isValid || event.BlockedKey != nil && event.GetRevokedEnd() != 0 || event.Landmark != nil || event.RenewalWindow != nil || event.SetBlock != nil {
-			reply(nil, newRejection("the event at position %#x is no revocation or blocked key of a closed log", event.Position))
+		if err := checkRepeatedEvent(&event, l.log.Number); err != nil {
+			reply(nil, newRejection("the event at position %#x cannot be repeated: %v", event.Position, err))
 			return
 		}
 	}
@@ -71,6 +68,34 @@ func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply fun
 		return
 	}
 	l.propose(&state.Command{RepeatedEvents: repeated}, replyWithResult(reply))
+}
+
+// checkRepeatedEvent accepts a valid event of one kind, other than a landmark, that concerns only the logs before logNumber.
+func checkRepeatedEvent(event *sequencerapi.Event, logNumber uint16) (err error) {
+	first, isValid, single := mtc.NewSerial(1, 0), true, sequencerapi.Event{Position: event.Position}
+	switch {
+	case event.Revocation != nil:
+		single.Revocation, isValid = event.Revocation, event.Revocation.Serial >= first && sequencerapi.IsRevocationReason(event.Revocation.Reason)
+	case event.RevokedRange != nil:
+		single.RevokedRange, isValid = event.RevokedRange, first <= event.RevokedRange.Start && event.RevokedRange.Start < event.RevokedRange.End
+	case event.RevokedSet != nil:
+		single.RevokedSet, err = event.RevokedSet, event.RevokedSet.Validate()
+	case event.SetBlock != nil:
+		single.SetBlock, isValid, err = event.SetBlock, event.SetBlock.Serials.Start >= first, event.SetBlock.Serials.Validate()
+	case event.RenewalWindow != nil:
+		window := event.RenewalWindow
+		single.RenewalWindow, isValid = window, first <= window.Start && window.Start < window.End && window.WindowStart < window.WindowEnd
+		if err = sequencerapi.ValidateExplanationURL(window.ExplanationURL); err == nil && (window.SetID != 0 || window.IncidentName != "") {
+			err = sequencerapi.ValidateIncidentName(window.IncidentName)
+		}
+	default:
+		single.BlockedKey = event.BlockedKey
+	}
+	isOfClosedLog := event.Position >= sequencerapi.GetFirstEvent(1) && event.Position < sequencerapi.GetFirstEvent(logNumber)
+	if err == nil && (!isValid || !isOfClosedLog || single != *event || !event.IsDeferrable(mtc.NewSerial(logNumber, 0))) {
+		return errors.New("it is no revocation, blocked key, renewal window or set of a closed log")
+	}
+	return err
 }
 
 func (l *leader) advanceDeferredEvents() {

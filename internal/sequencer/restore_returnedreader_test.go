@@ -1,10 +1,13 @@
 package sequencer_test
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -126,5 +129,48 @@ func TestReaderRepeatsOnlyRevocationsOfClosedLogs(t *testing.T) {
 		if _, err := sequencerapi.RepeatRevocations.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), list, sequencertest.Timeout); !errors.Is(err, rpc.ErrRejected) {
 			t.Errorf("%s: the error is %v, expected a rejection", name, err)
 		}
+	}
+}
+
+// Order 2 gets another window after the recovery, which the repeated one must not replace.
+func TestReturnedReaderHasLostIncidentsAndWindowsRepeated(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	orders, returned := shard.Issue(4), cluster.Readers[0]
+	setWindow := func(order *sequencertest.Order, windowEnd int64) {
+		testutil.Must(callLeader(cluster, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{Start: order.Serial, End: order.Serial + 1, WindowEnd: windowEnd}))
+	}
+	restoreBackup, restoreReaders := snapshotReplicas(cluster, 5), backUp(cluster.Readers...)
+	createIncident(cluster, "lost", orders[0], orders[2])
+	setWindow(orders[3], 300)
+	waitForStatus(cluster, orders[0].Serial, fetchNextEvent(cluster))
+	restoreNewestDisk := backUp(returned)
+
+	sequencertest.StopNodes(cluster.Replicas...)
+	restoreReaders()
+	restoreBackup()
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	cluster.StepClock(2 * time.Second)
+	setWindow(orders[2], 400)
+	for range 2 { // The second repetition adds nothing.
+		restoreNewestDisk()
+		cluster.WaitUntil("the reader is ready", func() bool { return returned.ReaderStatus().Ready })
+	}
+
+	incidents := fetchIncidents(cluster)
+	if len(incidents) != 1 || incidents[0].Window.IncidentName != "lost" || incidents[0].Schedule.LastWindowEnd != 400 {
+		t.Fatalf("the incidents are %+v, expected the lost one, whose last window ends at 400", incidents)
+	}
+	if count := testutil.Must(callLeader(cluster, sequencerapi.GetOverview, &sequencerapi.OverviewRequest{})).WindowCount; count != 3 {
+		t.Errorf("the sequencer has %d windows, expected 3", count)
+	}
+	sequencertest.StopNodes(returned)
+	for index, expectedEnd := range []int64{200, 0, 400, 300} {
+		request := &readerapi.StatusRequest{Serial: orders[index].Serial}
+		cluster.WaitUntil(fmt.Sprintf("the window of order %d ends at %d on the other reader", index, expectedEnd), func() bool {
+			status, err := readerapi.GetStatus.Call(cluster.Dial(rpc.RoleFrontend, cluster.Readers[1]), request, sequencertest.Timeout)
+			return err == nil && cmp.Or(status.RenewalWindow, new(sequencerapi.RenewalWindow)).WindowEnd == expectedEnd
+		})
 	}
 }

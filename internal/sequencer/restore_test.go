@@ -125,16 +125,22 @@ func TestRestoreDiscardsUnsealedEntriesOfTheBackup(t *testing.T) {
 	other.Issue(5000) // enough for the replicas to synchronize their stores
 	cluster.WaitForCheckpoint(1, 5002, cluster.Readers...)
 
+	cluster.StepClock(time.Second) // notBefore counts seconds.
 	restoreBackup()
 	waitForHalt(t, cluster, "rollback detected")
 	testutil.RequireNoError(t, runRecovery(newAdminWithoutReaderEntries(cluster), omitNodes()))
 	shard.Submit(uncommitted)
 	shard.AwaitCertified(shard.Orders)
-	checkConsecutive(t, uncommitted, mtc.NewSerial(2, 0))
+	for index, order := range uncommitted { // The lost history may have logged them.
+		if order.Serial != mtc.NewSerial(2, uint64(index)) || order.LoggedHash != mtc.HashLeaf(mtc.NullEntry()) {
+			t.Fatalf("order %d has %s with the hash %v, expected a null entry at that index of log 2", index, order.Serial.Describe(), order.LoggedHash)
+		}
+	}
 	waitForReplicas(cluster, 300)
 	backUp(cluster.Replicas...) // The replay after a crash must not meet the discarded run.
-	cluster.CheckCertificates(slices.Concat(shard.Issue(1), uncommitted[:1], other.Orders[:1])...)
-	next := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: uncommitted[1].Serial}).NextEvent
+	later := shard.Issue(2)
+	cluster.CheckCertificates(later[0], other.Orders[0])
+	next := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: later[1].Serial}).NextEvent
 	if !waitForStatus(cluster, mtc.NewSerial(1, 0), next).Revoked || waitForStatus(cluster, other.Orders[0].Serial, next).Revoked {
 		t.Error("expected index 0 to be revoked, and not the certificate at the index of a discarded entry")
 	}

@@ -50,27 +50,48 @@ func (e *Event) GetRevokedEnd() mtc.Serial {
 	return 0
 }
 
-// OmitUncertified returns e without the members of its range or set from certifiedEnd on, unless those are all of them.
+// OmitUncertified returns e without the members of its range, window or set from certifiedEnd on, unless those are all of them.
 func (e Event) OmitUncertified(certifiedEnd mtc.Serial) Event {
-	if revoked := e.RevokedRange; revoked != nil && revoked.Start < certifiedEnd && certifiedEnd < revoked.End {
-		e.RevokedRange = &RevokedRange{Start: revoked.Start, End: certifiedEnd, RevokedAt: revoked.RevokedAt}
-	} else if e.RevokedSet != nil && certifiedEnd < e.RevokedSet.Serials.GetEnd() {
-		certified := *e.RevokedSet
-		certified.Serials = SerialBlock{Start: certified.Serials.Start}
-		for serial := range e.RevokedSet.Serials.All() {
+	if e.GetCoveredEnd() <= certifiedEnd {
+		return e
+	}
+	var certified SerialBlock
+	if block := e.GetBlock(); block != nil {
+		certified.Start = block.Start
+		for serial := range block.All() {
 			if serial < certifiedEnd {
-				certified.Serials.Append(serial)
+				certified.Append(serial)
 			}
 		}
-		if certified.Serials.Count() > 0 {
-			e.RevokedSet = &certified
-		}
+	}
+	switch {
+	case e.RevokedRange != nil && e.RevokedRange.Start < certifiedEnd:
+		e.RevokedRange = new(*e.RevokedRange)
+		e.RevokedRange.End = certifiedEnd
+	case e.RenewalWindow != nil && e.RenewalWindow.Start < certifiedEnd:
+		e.RenewalWindow = new(*e.RenewalWindow)
+		e.RenewalWindow.End = certifiedEnd
+	case e.SetBlock != nil && certified.Count() > 0:
+		e.SetBlock = &SetBlock{SetID: e.SetBlock.SetID, Serials: certified}
+	case e.RevokedSet != nil && certified.Count() > 0:
+		e.RevokedSet = new(*e.RevokedSet)
+		e.RevokedSet.Serials = certified
 	}
 	return e
 }
 
-// IsDeferrable reports whether e blocks a key, or revokes only entries below certifiedEnd, which every history shares.
+// GetCoveredEnd is GetRevokedEnd, but also for a renewal window and for a block of an incident's set.
+func (e *Event) GetCoveredEnd() mtc.Serial {
+	if e.RenewalWindow != nil {
+		return e.RenewalWindow.End
+	} else if e.SetBlock != nil {
+		return e.SetBlock.Serials.GetEnd()
+	}
+	return e.GetRevokedEnd()
+}
+
+// IsDeferrable reports whether e blocks a key, or covers only entries below certifiedEnd, which every history shares.
 func (e *Event) IsDeferrable(certifiedEnd mtc.Serial) bool {
-	end := e.GetRevokedEnd()
+	end := e.GetCoveredEnd()
 	return e.BlockedKey != nil || end != 0 && end <= certifiedEnd
 }

@@ -3968,8 +3968,8 @@ func (z LogSummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
 	o = msgp.AppendBool(o, z.IsNextLogUnused)
@@ -3978,6 +3978,7 @@ func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MatchesReaders)
 	o = msgp.AppendInt(o, z.ShardCount)
 	o = msgp.AppendUint64(o, z.RestoreID)
+	o = msgp.AppendInt64(o, z.LostNotBefore)
 	return
 }
 
@@ -4054,6 +4055,14 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LostNotBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostNotBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4068,7 +4077,7 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -4963,8 +4972,8 @@ func (z *RenewalSchedule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
 	o = msgp.AppendInt64(o, z.WindowStart)
@@ -4977,6 +4986,7 @@ func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.SetAt)
 	o = msgp.AppendUint64(o, uint64(z.FirstUnexpired))
 	o = msgp.AppendInt(o, z.Number)
+	o = msgp.AppendBool(o, z.IsRepeated)
 	return
 }
 
@@ -5101,6 +5111,14 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepeated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepeated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5115,7 +5133,7 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalWindow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.IncidentName) + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -53,6 +53,8 @@ type NextLogRequest struct {
 	ShardCount int
 	// RestoreID, unless it is 0, is that of the caller's RestoreSteps.
 	RestoreID uint64
+	// LostNotBefore is set by a halted leader. The lost history may have logged any entry whose notBefore is below this Unix time.
+	LostNotBefore int64
 }
 
 // Waiver names the nodes without which the operator lets the history of the log with LogNumber be checked.

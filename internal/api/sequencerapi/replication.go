@@ -29,8 +29,8 @@ var (
 	// FetchEvents returns events.
 	FetchEvents = rpc.NewMethod[EventsRequest, EventList](215, "sequencer.FetchEvents", rpc.RoleReader, rpc.RoleSequencer)
 
-	// RepeatRevocations commits the revocations, ranges and blocked keys that a reader stores of closed logs, at new
-	// positions. One that is in effect changes nothing.
+	// RepeatRevocations commits the revocations, ranges, blocked keys, renewal windows and incidents that a reader stores of
+	// closed logs, at new positions. One that is in effect changes nothing.
 	RepeatRevocations = rpc.NewMethod[EventList, rpc.Empty](233, "sequencer.RepeatRevocations", rpc.RoleReader)
 )
 

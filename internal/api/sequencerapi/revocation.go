@@ -99,6 +99,8 @@ type RenewalWindow struct {
 	// Number, unless it is 0, is the Overview.WindowCount that the command has read, plus 1. The window is rejected if another
 	// one has since been set for one of its certificates, so that a repeated or late request cannot replace that.
 	Number int
+	// IsRepeated means that the window was lost and has returned from a reader. It ranks by SetAt instead of by its position.
+	IsRepeated bool
 }
 
 // CRLPartitionCount is the number of CRLs that together list every revoked certificate.

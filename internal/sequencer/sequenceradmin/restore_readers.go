@@ -148,7 +148,7 @@ func fetchEvents(source rpc.Caller, start, end sequencerapi.EventPosition) (even
 	return events, nil
 }
 
-// deferRevocations saves the revocations of state that neither the sequencer nor selected stores. Events of state may be
+// deferRevocations saves the revocations and renewal windows of state that neither the sequencer nor selected stores. Events of state may be
 // missing from selected although none differs, if another history closed the log before their positions.
 func (r *restore) deferRevocations(state, selected readerState) error {
 	start, certifiedEnd := r.progress.NextEvent, mtc.NewSerial(r.progress.LogNumber, state.published.Size)
@@ -164,14 +164,13 @@ func (r *restore) deferRevocations(state, selected readerState) error {
 		}
 		// After an error more events are deferred, and one that is in effect changes nothing.
 		restored, _ := fetchEvents(selected, start, min(list.Next, selected.nextEvent))
-		missing := slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool {
+		var missing []sequencerapi.Event
+		for _, event := range list.Events {
 			_, equalCount := sequencerapi.FindDifference([]sequencerapi.Event{event}, restored)
-			return equalCount > 0
-		})
-		for index := range missing {
-			missing[index] = missing[index].OmitUncertified(certifiedEnd)
+			if event = event.OmitUncertified(certifiedEnd); equalCount == 0 && event.IsDeferrable(certifiedEnd) {
+				missing = append(missing, event)
+			}
 		}
-		missing = slices.DeleteFunc(missing, func(event sequencerapi.Event) bool { return !event.IsDeferrable(certifiedEnd) })
 		for chunk := range slices.Chunk(missing, sequencerapi.MaxRunEntries) {
 			if err := r.commit(&sequencerapi.RestoreStep{DeferredEvents: chunk}); err != nil {
 				return err

@@ -40,6 +40,7 @@ func (m *Machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 			return nil, err
 		}
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", now+recoveryPeriodSeconds, now+recoveryPeriodSeconds
+		m.LostNotBefore = request.LostNotBefore
 		m.getCurrentLog().IsClosedAfterHalt = true
 		m.getCurrentLog().ShardCount = request.ShardCount
 	}

@@ -138,6 +138,8 @@ type summary struct {
 	CheckedHistoryID uint64
 	// RestoreID is that of the last sequencerapi.RestoreStep with IsFirst.
 	RestoreID uint64
+	// LostNotBefore is that of the last sequencerapi.NextLogRequest after a halt.
+	LostNotBefore int64
 }
 
 // Log contains the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
@@ -125,7 +126,7 @@ func (m runAppender) checkEntries(entries []sequencerapi.RunEntry, now int64) []
 // checkEntry returns the expiry of entry, or notAdmitted if it may not be logged. A replica whose
 // copy of entry is corrupt logs a null entry and so computes a root that no other confirms (I2).
 func (m runAppender) checkEntry(entry *sequencerapi.RunEntry, now int64) int64 {
-	if entry.Deadline < now || mtc.HashLeaf(entry.Entry) != entry.LeafHash {
+	if entry.Deadline < now || mtc.HashLeaf(entry.Entry) != entry.LeafHash || m.mayBeInLostHistory(entry, now) {
 		return notAdmitted
 	}
 	notAfter, keyHash, err := mtc.SummarizeEntry(entry.Entry)
@@ -134,6 +135,16 @@ func (m runAppender) checkEntry(entry *sequencerapi.RunEntry, now int64) int64 {
 		return notAdmitted
 	}
 	return notAfter
+}
+
+// mayBeInLostHistory reports whether a closed log may have entry beyond what was restored: an upload of the lost history can still
+// complete on a mirror. It is false while the clock is set back below the loss, when it would be true for every new entry.
+func (m runAppender) mayBeInLostHistory(entry *sequencerapi.RunEntry, now int64) bool {
+	if m.LostNotBefore == 0 || now >= m.ClaimDeadline || now-int64(profile.Backdate.Seconds()) < m.LostNotBefore {
+		return false
+	}
+	notBefore, _, err := mtc.ReadEntryValidity(entry.Entry)
+	return err == nil && notBefore < m.LostNotBefore
 }
 
 // abandonSequences maps the sequence numbers from lost.FirstSequence to end beyond the end of the

@@ -164,7 +164,7 @@ func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.
 	return result, nil
 }
 
-// repeatEvent gives a revocation, range, set or blocked key the next position, unless it is in effect. Its result is nil or a rejection.
+// repeatEvent gives an event other than a landmark the next position, unless it is in effect. Its result is nil or a rejection.
 func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
 	switch {
 	case event.Revocation != nil:
@@ -173,8 +173,23 @@ func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now
 		return m.applyRevokedRange(batch, *event.RevokedRange, true, now)
 	case event.RevokedSet != nil:
 		err = m.applyRevokedSets(batch, []sequencerapi.RevokedSet{*event.RevokedSet}, now)
+	case event.SetBlock != nil:
+		err = m.applySetBlock(batch, event.SetBlock)
+	case event.RenewalWindow != nil:
+		err = m.repeatRenewalWindow(batch, *event.RenewalWindow)
 	case event.BlockedKey != nil && !m.blockedKeys[event.BlockedKey.Hash]:
 		err = m.addEvent(batch, *event)
 	}
 	return nil, err
+}
+
+// repeatRenewalWindow skips a window that is stored, even with a later End, because a reader clips it to its own checkpoint.
+func (m revoker) repeatRenewalWindow(batch *pebble.Batch, window sequencerapi.RenewalWindow) error {
+	window.IsRepeated = true
+	for _, stored := range m.events.RenewalWindows {
+		if stored.End, stored.IsRepeated = min(stored.End, window.End), true; stored == window {
+			return nil
+		}
+	}
+	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: &window})
 }

@@ -209,12 +209,10 @@ func TestPausedSequencerLeaderSignsNoSecondRoot(t *testing.T) {
 			directClients: func(g *group) { r.sources[0].leader = r.sources[0].process.DialLeader(g.listNames()) },
 			recoverGroup: func() {
 				c.sequencers.hasLostData = true
-				r.servedSizes[1] = r.getCosignedSize(1)
 				c.runUntil(recoveryTimeout, func() bool { return !c.sequencers.findLeader().Process().IsPaused() })
 				if _, err := r.operator.Recover(t.Context(), new(sequencerapi.RecoveryRequest)); err != nil {
 					c.report("liveness", "recover fails: %v", err)
 				}
-				r.observeClosedLogs(c.sequencers.findLeader())
 			},
 			sendStaleRequests: func(*node) {},
 			finish:            r.finish,

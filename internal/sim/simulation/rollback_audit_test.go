@@ -31,10 +31,6 @@ type rollbackAuditor struct {
 	highestLogNumber uint16
 	// hadLostSeal means that a recovery began with a seal that conflicts with a signed checkpoint.
 	hadLostSeal bool
-	// servedSizes contains, by log number, the largest size that a stable mirror served when a recovery first closed that log.
-	servedSizes map[uint16]uint64
-	// closedSizes contains, by log number, the smallest size with which a recovered sequencer has had that log closed.
-	closedSizes map[uint16]uint64
 
 	sources    []*entrySource
 	isStopping bool
@@ -51,7 +47,6 @@ type rollbackAuditor struct {
 func startRollbackAuditor(c *cluster, selected shape) *rollbackAuditor {
 	a := &rollbackAuditor{
 		cluster: c, signedTrees: make(map[mtc.Hash][]mtc.Hash), signedLeaves: make(map[uint16][]mtc.Hash), witnessed: make(map[uint16][]mtc.Hash),
-		servedSizes: make(map[uint16]uint64), closedSizes: make(map[uint16]uint64),
 	}
 	c.audit.checkMessage = a.checkSignature
 	a.readerMachine = c.AddMachine(rollbackReaderName, rpc.RoleReader, a.startReader)
@@ -301,31 +296,7 @@ func (a *rollbackAuditor) getCosignedSize(logNumber uint16) (size uint64) {
 	return size
 }
 
-// wasInFlight reports whether the upload of serial reached a mirror only after a recovery had read it, and closed the log before serial.
-// The sequencer cannot know such an entry, and logs it again (docs/operation/recovery.md).
-func (a *rollbackAuditor) wasInFlight(serial mtc.Serial) bool {
-	servedSize, isRecovered := a.servedSizes[serial.LogNumber()]
-	return isRecovered && serial.Index() >= max(servedSize, a.closedSizes[serial.LogNumber()])
-}
-
-func (a *rollbackAuditor) observeClosedLogs(leader *node) {
-	for logNumber := uint16(1); logNumber < leader.sequencer.Status().LogNumber; logNumber++ {
-		size := leader.sequencer.Store().GetLog(logNumber).Tiles.Size()
-		if earlier, isKnown := a.closedSizes[logNumber]; !isKnown || size < earlier {
-			a.closedSizes[logNumber] = size
-		}
-	}
-}
-
-// hasCertificate reports whether a source has received serial, or the reader a batch record that certifies it.
-func (a *rollbackAuditor) hasCertificate(serial mtc.Serial) bool {
-	return slices.ContainsFunc(a.sources, func(s *entrySource) bool { return slices.Contains(s.serials, serial) }) ||
-		slices.ContainsFunc(a.batches, func(record sequencerapi.BatchRecord) bool {
-			return !record.IsAbandoned && record.LogNumber == serial.LogNumber() && record.Start <= serial.Index() && serial.Index() < record.End
-		})
-}
-
-// checkFinalLogs checks that each valid entry has its index, and that no entry has two, unless one was in flight and has no certificate.
+// checkFinalLogs checks that each valid entry has its index, and that no entry has two.
 func (a *rollbackAuditor) checkFinalLogs() {
 	a.observeMirrors()
 	serials := make(map[mtc.Hash]mtc.Serial)
@@ -334,9 +305,7 @@ func (a *rollbackAuditor) checkFinalLogs() {
 		for index, leafHash := range a.witnessed[logNumber][:a.getCosignedSize(logNumber)] {
 			serial := mtc.NewSerial(logNumber, uint64(index))
 			if other := serials[leafHash]; other != 0 && leafHash != mtc.HashLeaf(mtc.NullEntry()) && !a.hasAcceptedLoss() {
-				if !a.wasInFlight(other) || a.hasCertificate(other) {
-					a.report("I5", "%s and %s hold the same entry", other.Describe(), serial.Describe())
-				}
+				a.report("I5", "%s and %s hold the same entry", other.Describe(), serial.Describe())
 			}
 			serials[leafHash] = serial
 		}

@@ -418,8 +418,6 @@ func (r *rollbackRun) recoverSequencer() {
 		}
 		if readyCount++; !status.Ready {
 			readyCount = 0
-		} else {
-			r.observeClosedLogs(r.sequencers.findLeader())
 		}
 		for _, n := range r.sequencers.nodes {
 			if n.Process() != nil && strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) {
@@ -438,9 +436,6 @@ func (r *rollbackRun) recoverSequencer() {
 
 // endHalt names no node to omit: the operator waits until every node has started.
 func (r *rollbackRun) endHalt(haltedLog uint16) error {
-	if lastLog := max(r.highestLogNumber, 1); haltedLog <= lastLog { // The earlier logs were closed before.
-		r.servedSizes[lastLog] = r.getCosignedSize(lastLog)
-	}
 	// A backup of an earlier history may contain a seal of which no other node knows. Only then may entries be lost.
 	r.hadLostSeal = r.hadLostSeal || r.hasLostSeal()
 	if r.SampleChance(0.2) { // The command is interrupted.
