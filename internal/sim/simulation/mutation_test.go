@@ -150,8 +150,9 @@ func listRollbackMutations() []mutation {
 		{"late seal records ignored", "sequencer/leader.go", "l.detector.history.checkRecordedSeals()", "", sequencerTests, "TestWaivedNodeThatReturns", "has halted"},
 		{"log closed without its events", restore, "r.restoreHead, r.restoreEvents)", "r.restoreHead)", ".", seeds, "(events|I7|I5) violated"},
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "is not closed"},
-		{"restored entries never claimed", "sequencer/state/runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", ".", seeds, "I5 violated"},
-		{"returned revocations not repeated", "reader/closedlogs.go", "if event.IsDeferrable(certifiedEnd) {", "if false {", sequencerTests, "TestReturnedReaderHasLost", "has the revocation"},
+		{"restored entries never claimed", "sequencer/state/runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", sequencerTests, "TestRecoveryAfterRollback", "order 720 is at"},
+		{"lost entries logged again", "sequencer/state/runs.go", " || m.mayBeInLostHistory(entry, now)", "", ".", seeds, "I5 violated"},
+		{"returned revocations not repeated", "reader/closedlogs.go", "event.IsDeferrable(certifiedEnd) {", "false {", sequencerTests, "TestReturnedReaderHasLost", "has the revocation"},
 		{"events of another history kept", "reader/closedlogs.go", "if !progress.isMissingEvents {", "if true {", sequencerTests, "TestReturnedReaderWithoutARevocation", "ready without the revocation"},
 	}
 }

@@ -19,3 +19,5 @@ entry, so its order fails. The time is the start of the halted leadership, plus 
 
 **Tests.** `TestRollbackSeeds` now forbids any second leaf. `TestRestoreDiscardsUnsealedEntriesOfTheBackup` and `TestCheckpointInFlightDuringARestoreGetsNoSecondRoot` expect null
 entries where they expected certificates. `TestRecoveryAfterRollbackOfTheGroup` finalizes its last orders after the recovery, not in the first second of the halt.
+
+Without claims a repeated entry now becomes a null entry too, so the seeds no longer detect that mutation. `TestRecoveryAfterRollbackOfTheGroup` does.
