@@ -26,6 +26,7 @@ import (
 	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
 	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/internal/walarchive/archivenode"
+	"heliotrope.example/mtca/internal/walarchive/s3store"
 )
 
 const archiveNodeName = "wal-archive-1"
@@ -179,7 +180,7 @@ func (s *bucketStore) readObjects() map[string][]byte {
 	for _, key := range s.server.ListKeys(s.t, bucketPrefix) {
 		object := testutil.Must(s.server.Client.GetObject(s.t.Context(), s.server.Config.Bucket, key, minio.GetObjectOptions{}))
 		data, err := io.ReadAll(object)
-		if name := strings.TrimPrefix(key, bucketPrefix); walarchive.IsObjectName(name) && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		if name := s3store.ParseKey(strings.TrimPrefix(key, bucketPrefix)); walarchive.IsObjectName(name) && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
 			testutil.RequireNoError(s.t, errors.Join(err, object.Close()))
 			objects[name] = data
 		}
@@ -188,15 +189,17 @@ func (s *bucketStore) readObjects() map[string][]byte {
 }
 
 func (s *bucketStore) replaceObjects(objects map[string][]byte) {
-	client, bucket, stored := s.server.Client, s.server.Config.Bucket, s.readObjects()
+	store, stored := testutil.Must(s3store.New(s.server.Config, strings.TrimSuffix(bucketPrefix, "/"), "test")), s.readObjects()
+	_, incarnation, err := store.List(s.t.Context(), "test/blob/", "", 1)
+	testutil.RequireNoError(s.t, err)
 	for name := range stored {
-		if objects[name] == nil {
-			testutil.RequireNoError(s.t, client.RemoveObject(s.t.Context(), bucket, bucketPrefix+name, minio.RemoveObjectOptions{}))
+		if !bytes.Equal(objects[name], stored[name]) {
+			testutil.RequireNoError(s.t, store.Delete(s.t.Context(), name))
 		}
 	}
 	for name, data := range objects {
 		if !bytes.Equal(data, stored[name]) {
-			testutil.Must(client.PutObject(s.t.Context(), bucket, bucketPrefix+name, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{}))
+			testutil.RequireNoError(s.t, store.Create(s.t.Context(), incarnation, name, data))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -70,7 +71,7 @@ func NewClient(config Config) (*minio.Core, error) {
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
 		Secure:     isSecure,
-		Transport:  transport,
+		Transport:  resettingTransport{transport},
 		Region:     config.Region,
 		MaxRetries: attemptCount,
 	})
@@ -78,6 +79,17 @@ func NewClient(config Config) (*minio.Core, error) {
 		return nil, fmt.Errorf("object storage endpoint %q: %w", config.Endpoint, err)
 	}
 	return client, nil
+}
+
+// resettingTransport closes its idle connections after a failed request. A firewall may have dropped them all, and each would cost another timeout.
+type resettingTransport struct{ *http.Transport }
+
+func (t resettingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil {
+		t.CloseIdleConnections()
+	}
+	return response, err
 }
 
 // IsNoSuchKey reports whether the service has stated that an object does not exist. minio gives that code to every 404,

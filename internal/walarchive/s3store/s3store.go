@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,10 @@ type Store struct {
 	group          string
 	// isProbed is true once the service has rejected a second create of one name.
 	isProbed atomic.Bool
+	// isVersioned is true once the service has given an object a version.
+	isVersioned atomic.Bool
+	// flatGenerations has the common prefix of each listed generation whose keys are its names.
+	flatGenerations sync.Map
 }
 
 // New makes no request, so a replica starts while its bucket is unavailable. prefix may be empty.
@@ -94,7 +99,10 @@ func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) error
 	options := minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
 	body := s3archive.ObserveUpload(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), timer)
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, body, int64(len(data)), options)
+	uploaded, err := s.client.Client.PutObject(ctx, s.bucket, s.formatKey(name), body, int64(len(data)), options)
+	if uploaded.VersionID != "" {
+		s.isVersioned.Store(true)
+	}
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return walarchive.ErrExists
 	}
@@ -105,7 +113,7 @@ func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) error
 func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
 	ctx, timer := timeutil.StartTransfer(ctx, requestTimeout)
 	defer timer.Stop()
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.formatKey(name), minio.GetObjectOptions{})
 	if s3archive.IsNoSuchKey(err) {
 		return nil, walarchive.ErrNotFound
 	}
@@ -121,34 +129,57 @@ func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
 func (s *Store) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if !walarchive.IsLogName(prefix) {
+		names, err := s.listNames(ctx, prefix, startAfter, limit)
+		return names, incarnation, err
+	}
+	names, err := s.listNames(ctx, prefix+nestedDirectory, nestName(startAfter), limit)
+	if err != nil || len(names) == limit {
+		return names, incarnation, err
+	}
+	flatNames, err := s.listNames(ctx, prefix, max(startAfter, prefix+afterNestedDirectory), limit-len(names))
+	s.recordFlatGenerations(flatNames)
+	return append(names, flatNames...), incarnation, err
+}
+
+// listNames takes keys below the store's prefix.
+func (s *Store) listNames(ctx context.Context, prefix, startAfter string, limit int) ([]string, error) {
 	// With a limit of 1, MinIO returns only the object of a directory, and says that there is no further page.
 	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, MaxKeys: max(limit, 2)}
 	if startAfter > prefix {
 		if !strings.HasPrefix(startAfter, prefix) {
-			return nil, incarnation, nil
+			return nil, nil
 		}
 		options.StartAfter = s.prefix + startAfter
 	}
 	var names []string
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
-			return nil, 0, s.describeError(prefix, object.Err)
+			return nil, s.describeError(prefix, object.Err)
 		}
-		if object.Key == options.Prefix { // A console creates such an object for a directory.
+		if strings.HasSuffix(object.Key, "/") { // A console creates such an object for a directory.
 			continue
 		}
-		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		names = append(names, ParseKey(strings.TrimPrefix(object.Key, s.prefix)))
 		if len(names) == limit {
-			return names, incarnation, nil
+			return names, nil
 		}
 	}
 	// The iterator ends without an error when ctx does, and a short list would mean that objects are absent.
-	return names, incarnation, s.describeError(prefix, ctx.Err())
+	return names, s.describeError(prefix, ctx.Err())
 }
 
-// Delete implements walarchive.Store.
+// Delete implements walarchive.Store. In a versioned bucket it deletes the version, because a delete marker frees nothing. If the
+// access key or an object lock forbids that, the operator wants the versions.
 func (s *Store) Delete(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return s.describeError(name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+	key := s.formatKey(name)
+	if s.isVersioned.Load() {
+		object, err := s.client.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{})
+		if err == nil && s.client.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{VersionID: object.VersionID}) == nil {
+			return nil
+		}
+	}
+	return s.describeError(name, s.client.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{}))
 }
