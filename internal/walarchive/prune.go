@@ -34,12 +34,15 @@ func (a *Archive) prune(ctx context.Context, snapshot *Snapshot, incarnation uin
 		if currentIncarnation != incarnation || newest != snapshot.manifest.sequence {
 			return ErrHeadChanged
 		}
-		err = a.runInParallel(ctx, len(names), func(ctx context.Context, index int) error { return a.store.Delete(ctx, names[index]) })
-		if err != nil {
+		if err := a.deleteObjects(ctx, names); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (a *Archive) deleteObjects(ctx context.Context, names []string) error {
+	return a.runInParallel(ctx, len(names), func(ctx context.Context, index int) error { return a.store.Delete(ctx, names[index]) })
 }
 
 func (a *Archive) listKeptRanges(ctx context.Context) ([]keptRange, error) {

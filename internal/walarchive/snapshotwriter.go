@@ -1,6 +1,7 @@
 package walarchive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -194,8 +195,41 @@ func (w *SnapshotWriter) uploadBlob(ctx context.Context, name string, data []byt
 
 // Commit makes the snapshot the newest one, and prunes what it replaces. It returns ErrHeadChanged if another writer
 // was first, if the archive has a later snapshot or generation, or if the store has restarted or lost an uploaded blob.
-// A failure of pruning is only logged, because the next Commit repeats it.
+// It returns ErrForeign if the store has become another CA's. A failure of pruning is only logged, because the next Commit repeats it.
 func (w *SnapshotWriter) Commit(ctx context.Context, info SnapshotInfo) (*Snapshot, error) {
+	a := w.archive
+	snapshot, err := w.createManifest(ctx, info)
+	if err := cmp.Or(w.undoForeignUpload(ctx), err); err != nil {
+		return nil, err
+	}
+	if err := a.prune(ctx, snapshot, w.incarnation); err != nil {
+		a.logger.Warn("pruning the WAL archive failed; the next snapshot repeats it", "error", err)
+	}
+	return snapshot, nil
+}
+
+// undoForeignUpload deletes the writer's objects, and returns ErrForeign, if the log belongs to another CA. A bucket has no
+// incarnation, so its objects may have been replaced since BeginSnapshot.
+func (w *SnapshotWriter) undoForeignUpload(ctx context.Context) error {
+	a := w.archive
+	_, foreignErr := a.FindHead(ctx)
+	if !errors.Is(foreignErr, ErrForeign) {
+		return foreignErr
+	}
+	var names []string
+	for _, blob := range w.blobs {
+		if blob.sequence == w.sequence {
+			names = append(names, a.names.formatBlobName(blob)) // The name has a hash under this CA's key.
+		}
+	}
+	slices.Sort(names)
+	if _, err := a.readManifest(ctx, w.sequence); err == nil {
+		names = slices.Insert(names, 0, a.names.formatManifestName(w.sequence))
+	}
+	return errors.Join(foreignErr, a.deleteObjects(ctx, names))
+}
+
+func (w *SnapshotWriter) createManifest(ctx context.Context, info SnapshotInfo) (*Snapshot, error) {
 	a := w.archive
 	snapshot, err := w.storePartLists(ctx, info)
 	if err != nil {
@@ -219,13 +253,7 @@ func (w *SnapshotWriter) Commit(ctx context.Context, info SnapshotInfo) (*Snapsh
 	if err != nil {
 		return nil, err
 	}
-	if err := checkNewest(newest, incarnation, name, w.incarnation); err != nil {
-		return nil, err
-	}
-	if err := a.prune(ctx, snapshot, incarnation); err != nil {
-		a.logger.Warn("pruning the WAL archive failed; the next snapshot repeats it", "error", err)
-	}
-	return snapshot, nil
+	return snapshot, checkNewest(newest, incarnation, name, w.incarnation)
 }
 
 func (w *SnapshotWriter) storePartLists(ctx context.Context, info SnapshotInfo) (*Snapshot, error) {
@@ -255,9 +283,9 @@ func (w *SnapshotWriter) checkCommit(ctx context.Context, snapshot *Snapshot) er
 	if err := a.checkBlobsExist(snapshot, stored); err != nil {
 		return fmt.Errorf("%w: a part was deleted during the upload: %s", ErrHeadChanged, err.Error())
 	}
-	head, _, err := a.findNewestPosition(ctx)
-	if err == nil && head.generation > snapshot.Generation {
-		return fmt.Errorf("%w: generation %d has replaced generation %d", ErrHeadChanged, head.generation, snapshot.Generation)
+	head, err := a.FindHead(ctx)
+	if err == nil && head.Generation > snapshot.Generation {
+		return fmt.Errorf("%w: generation %d has replaced generation %d", ErrHeadChanged, head.Generation, snapshot.Generation)
 	}
 	return err
 }
