@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -52,6 +53,8 @@ type Archive struct {
 	parallelism int
 	partBytes   int
 	logger      *slog.Logger
+	// unreadableNames is nil except in the result of WithUnreadableObjects.
+	unreadableNames *sync.Map
 }
 
 // New checks the options. It does not call the store.
@@ -79,7 +82,7 @@ func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTa
 		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, ErrNotFound)
 	}
 	if err != nil {
-		return nil, objectTag{}, fmt.Errorf("reading %s: %w", name, err)
+		return nil, objectTag{}, a.classifyReadError(name, err)
 	}
 	return a.cipher.decrypt(name, data)
 }

@@ -1,6 +1,7 @@
 package walarchive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ const (
 	scrubStepBytes   = 256 << 10
 	scrubStepObjects = 64
 )
+
+// A step also reads scrubGrowthFactor times as many entries as the log has gained since the last, so that a cycle always ends.
+const scrubGrowthFactor = 2
 
 // The scrub reads minScrubBytesPerSecond, or as much as a cycle of maxScrubCycle needs.
 const (
@@ -30,6 +34,8 @@ type Scrubber struct {
 	startFraction uint64
 	// lastObject is the cursor in the log: the last verified object without its entries, or nil at the snapshot.
 	lastObject *logObject
+	// headIndex is the end of the log at the last step that verified it, or 0.
+	headIndex uint64
 	// stepBytes is what the last step has read of the snapshot and the log, and snapshotBytes the size of all parts.
 	stepBytes, snapshotBytes int64
 }
@@ -133,14 +139,30 @@ func (s *Scrubber) verifyParts(ctx context.Context) error {
 	return nil
 }
 
+// verifyLog counts only its first read in stepBytes, because a longer delay would let the log grow further.
 func (s *Scrubber) verifyLog(ctx context.Context, head Head) error {
 	if s.lastObject != nil && (s.lastObject.Last.Index >= head.Last.Index || s.lastObject.Last.Index < s.snapshot.Index) {
 		s.lastObject = nil
 	}
-	afterIndex := s.snapshot.Index
-	if s.lastObject != nil {
-		afterIndex = s.lastObject.Last.Index
+	growth := head.Last.Index - min(cmp.Or(s.headIndex, head.Last.Index), head.Last.Index)
+	err := s.verifyLogObjects(ctx, head)
+	stepBytes, endIndex := s.stepBytes, s.getVerifiedIndex()+scrubGrowthFactor*growth
+	for err == nil && s.lastObject != nil && s.getVerifiedIndex() < endIndex {
+		err = s.verifyLogObjects(ctx, head)
 	}
+	s.stepBytes, s.headIndex = stepBytes, head.Last.Index
+	return err
+}
+
+func (s *Scrubber) getVerifiedIndex() uint64 {
+	if s.lastObject == nil {
+		return s.snapshot.Index
+	}
+	return s.lastObject.Last.Index
+}
+
+func (s *Scrubber) verifyLogObjects(ctx context.Context, head Head) error {
+	afterIndex := s.getVerifiedIndex()
 	if afterIndex >= head.Last.Index {
 		return nil
 	}
