@@ -23,7 +23,7 @@ need no fsync, so they cannot end a suspension: the leader appends empty entries
 |---|---|
 | Never suspend after a pause | A stall of all hosts while the archive dies would stop the CA until an operator acts. Rejected on paper. |
 | Reset both connections when one times out | Covers the node only, and not a slow archive. |
-| **Wait 15 s for a comparison** | Chosen. It outlasts a bucket's timeout of 10 s on a dead connection. |
+| **Wait 15 s for a comparison** | Chosen. It outlasts a bucket's timeout of 10 s on a dead connection. A bucket's client closes its idle connections after a failure, so one timeout suffices. |
 
 Finding the head is now two calls. A listing that succeeds proves that the store responds, so the read on the second, dead connection no longer counts as an outage.
 

@@ -110,12 +110,13 @@ func (a *applier) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 		default:
 			err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
 		}
+		applied.trackCheck(s.config.StateMachine, kind, startsHistory)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if startsHistory || applied.Override != s.applied.Override {
+	if startsHistory || applied.Override != s.applied.Override || applied.UncheckedStart != s.applied.UncheckedStart {
 		a.flushAppliedRecord()
 	}
 	s.applied = applied
@@ -179,7 +180,7 @@ func (a *applier) applyOverride(batch *pebble.Batch, payload []byte, applied *ap
 	return nil
 }
 
-// flushAppliedRecord makes the start of a history durable, so that the replica reports it after a crash.
+// flushAppliedRecord makes the start or the check of a history durable, so that the replica reports it after a crash.
 func (a *applier) flushAppliedRecord() {
 	s := a.session
 	s.runWork(s.state.flushUnlessClosed, func() {})

@@ -31,9 +31,7 @@ func TestArchiveSeeds(t *testing.T) {
 			for range 4 {
 				[]func(){m.runRollbacks, m.runRollbacks, m.runArchiveFaults, m.runArchiveFaults, m.runRecovery}[m.Random.IntN(5)]()
 			}
-			if m.SampleChance(0.5) {
-				m.runResumedCopies()
-			}
+			[]func(){m.runResumedCopies, m.runResumedCopies, m.runStartWithoutData, m.runStartWithoutData, m.runRecoveryAfterWrongClock}[m.Random.IntN(5)]()
 			m.checkArchiveHasEverything()
 		})
 	}
@@ -48,6 +46,8 @@ type archiveModel struct {
 	// isLossPossible turns the checks off.
 	isLossPossible                bool
 	hasRecovered, isArchiveFaulty bool
+	// witnessCount is the number of commands that a history needs to pass its check.
+	witnessCount int
 
 	// file lists 5 replicas if the voters change in this seed, and is otherwise zero.
 	file groupFile

@@ -50,6 +50,9 @@ type archiver struct {
 
 	ctx    context.Context
 	cancel context.CancelFunc
+	// archive is Config.Archive, with the objects of readFailures as corrupt.
+	archive      *walarchive.Archive
+	readFailures readFailures
 
 	phase archiverPhase
 	head  walarchive.Head
@@ -69,6 +72,8 @@ type archiver struct {
 	isCalling bool
 	// callTicks is the age of the current or last call, waitTicks the time until the next may start, and ageTicks that of the term.
 	callTicks, waitTicks, ageTicks int
+	// nextReadTicks is the ageTicks at which the leader next measures a read of a slow archive.
+	nextReadTicks int
 	// callStartTime is monotonic, and callPauseCount is writerFence.pauseCount, at the start of that call.
 	callStartTime  time.Duration
 	callPauseCount int
@@ -88,6 +93,8 @@ type archiver struct {
 	snapshots snapshotUploader
 	// scrubber lasts for the whole term, because its cycle may be longer than the time between two snapshots or outages.
 	scrubber *walarchive.Scrubber
+	// failedScrubCount is the number of consecutive reads of the snapshot or the log that have failed.
+	failedScrubCount int
 }
 
 type archiverPhase int
@@ -97,6 +104,7 @@ const (
 	phaseReading
 	phaseConfirming
 	phaseAppending
+	phaseDeferring // see deferGeneration
 )
 
 // archiveHealth is what a session knows about the archive in any role.
@@ -113,14 +121,19 @@ type archiveHealth struct {
 	// lastCause is that of the last suspension that has ended, which may have been too short for a status to show it.
 	lastCause         string
 	highestGeneration uint64
-	// isReachable is the result of the last attempt to find the head. A follower makes those only during a suspension.
-	isReachable bool
+	// isReachable is the result of the last attempt to find the head. A follower makes those only during a suspension,
+	// or if it is preferred. hasSlowReads means that the last read has exceeded maxArchiveLatency.
+	isReachable, hasSlowReads bool
 }
 
 // IsHistoryConfirmed reports whether the archive has vouched for the applied state at the start of every history after
 // checkedID, so that no entry was lost unless the archive lost it too. It turns true when a suspension ends.
 func (r *Replica) IsHistoryConfirmed(checkedID uint64) bool {
-	return r.session != nil && r.session.applied.Archive.IsActive && r.session.applied.Archive.UnconfirmedHistory <= checkedID
+	return r.session != nil && r.session.applied.isConfirmed(checkedID)
+}
+
+func (r *appliedRecord) isConfirmed(checkedID uint64) bool {
+	return r.Archive.IsActive && r.Archive.UnconfirmedHistory <= checkedID
 }
 
 // startArchiver runs when the replica becomes the leader. Its log is durable then; see campaign.
@@ -129,6 +142,9 @@ func (s *session) startArchiver() {
 	a := &archiver{session: s, firstIndex: last + 1}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.record, _ = s.projectArchiveRecord(last)
+	if s.config.Archive != nil {
+		a.archive = s.config.Archive.WithUnreadableObjects(&a.readFailures.names)
+	}
 	if s.election.hasHadLeader { // Failures without a leader may be those of a partition that has just ended.
 		s.archiveHealth.failedTicks, s.archiveHealth.excessLatency, s.archiveHealth.isSlow = 0, 0, false
 	}
@@ -160,6 +176,9 @@ func (a *archiver) advance() {
 		a.proposeOverride()
 	}
 	a.suspendIfNeeded()
+	if a.phase == phaseDeferring && !a.isCalling && !s.isHistoryUnchecked() {
+		a.phase = phaseLocating
+	}
 	if commitIndex := s.getCommitIndex(); s.config.Archive != nil && !a.isCalling && a.waitTicks <= 0 && commitIndex >= a.requiredIndex {
 		switch {
 		case a.phase == phaseLocating:
@@ -168,13 +187,19 @@ func (a *archiver) advance() {
 			a.readHead()
 		case a.phase == phaseConfirming:
 			a.examineHead()
+		case a.phase == phaseDeferring:
+			if a.callTicks >= archivePollTicks {
+				a.checkHead(a.recordOwnHead)
+			}
+		case s.archiveHealth.isSlow && !a.record.IsActive && a.ageTicks >= a.nextReadTicks:
+			a.nextReadTicks = a.ageTicks + replayIntervalTicks // As the followers measure it.
+			a.checkHead(func() { s.archiveHealth.hasSlowReads = a.getCallLatency() > maxArchiveLatency })
 		case commitIndex >= a.nextIndex:
 			a.appendToArchive(commitIndex)
 		case (s.archiveHealth.isSlow || a.head.IsSuspended && a.record.IsActive) && s.tail.last.Index < a.nextIndex && a.proposeEmptyEntry():
 			// Only an append announces a suspension, withdraws that, or shows that it may end.
 		case a.awaitedCall > a.confirmedCall || a.callTicks >= archivePollTicks:
-			head := a.head
-			a.callArchive(func(ctx context.Context) error { return s.config.Archive.CheckHead(ctx, head) }, func() {
+			a.checkHead(func() {
 				s.archiveHealth.recordLatency(a.getCallLatency(), false)
 				a.confirmHead()
 			})
@@ -216,6 +241,8 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 		a.isCalling = false
 		if phase == phaseAppending {
 			s.writerFence.observeError(err)
+		} else if phase == phaseReading || err != nil {
+			a.readFailures.record(err, s.config.Loop.Monotonic())
 		}
 		switch {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
@@ -234,6 +261,11 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 			succeed()
 		}
 	})
+}
+
+func (a *archiver) checkHead(succeed func()) {
+	head := a.head
+	a.callArchive(func(ctx context.Context) error { return a.archive.CheckHead(ctx, head) }, succeed)
 }
 
 // getCallLatency returns the duration of the last call. The ticks bound it, so that a replica that was starved of CPU does not blame the archive.
@@ -264,7 +296,7 @@ func (a *archiver) listHead() {
 	s := a.session
 	var listed walarchive.Head
 	a.callArchive(func(ctx context.Context) (err error) {
-		listed, err = s.config.Archive.ListHead(ctx)
+		listed, err = a.archive.ListHead(ctx)
 		return err
 	}, func() {
 		// The store responds, and may have another writer's head. Each head delays a suspension once.
@@ -279,7 +311,7 @@ func (a *archiver) readHead() {
 	s := a.session
 	head, listPauseCount := a.listedHead, a.callPauseCount
 	a.callArchive(func(ctx context.Context) (err error) {
-		head, err = s.config.Archive.ReadHead(ctx, head)
+		head, err = a.archive.ReadHead(ctx, head)
 		return err
 	}, func() {
 		s.archiveHealth.isReachable = true
@@ -321,6 +353,9 @@ func (a *archiver) examineHead() {
 	default:
 		a.phase, a.generation, a.nextIndex, a.archivedIndex = phaseAppending, head.Generation, head.Last.Index+1, head.Last.Index
 	}
+	if a.phase == phaseDeferring {
+		a.snapshots.corruption = corruption
+	}
 	s.post(func() {}) // Starts the next call.
 }
 
@@ -339,6 +374,10 @@ func (a *archiver) yieldToArchive(head walarchive.Head) {
 // startGeneration continues the log in a new generation, whose first entry announces it.
 func (a *archiver) startGeneration(cause string, keepsPrevious bool) {
 	s := a.session
+	if s.isHistoryUnchecked() {
+		a.deferGeneration(cause)
+		return
+	}
 	if !a.proposeGeneration(keepsPrevious) {
 		a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
 		return
@@ -394,7 +433,7 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 	}
 	head, generation := a.head, a.generation
 	a.callArchive(func(ctx context.Context) (err error) {
-		head, err = s.config.Archive.Append(ctx, head, generation, batch)
+		head, err = a.archive.Append(ctx, head, generation, batch)
 		return err
 	}, func() {
 		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - a.callStartTime).Seconds())
@@ -430,7 +469,9 @@ func (a *archiver) confirmHead() {
 		a.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
 		s.archiveHealth.lastCause = cmp.Or(a.generationCause, s.archiveHealth.cause)
-		s.archiveHealth.cause, a.generationCause = "", ""
+		s.archiveHealth.cause, a.generationCause, a.failedScrubCount = "", "", 0
+		s.archiveHealth.hasSlowReads = false
+		a.readFailures.names.Clear()
 	}
 	s.proposals.completeReads()
 }
@@ -441,11 +482,11 @@ func (a *archiver) isReadConfirmed(callNumber uint64) bool {
 }
 
 // isArchiveAwaited reports whether the leader should not serve yet. The first leader of a history gives the archive as long as
-// an append to become complete, so that a new group, or one that an operator has recovered, does not start with a suspension.
+// an append to become complete, so that a group that an operator has recovered does not start with a suspension.
 func (a *archiver) isArchiveAwaited() bool {
 	s := a.session
 	historyID, _ := s.replica.GetHistory()
-	return s.config.Archive != nil && !s.applied.Archive.IsActive && historyID == s.leaderTerm &&
+	return s.config.Archive != nil && !s.applied.Archive.IsActive && historyID == s.leaderTerm && !s.serving && a.phase != phaseDeferring &&
 		max(a.ageTicks, s.archiveHealth.failedTicks) < suspensionTicks
 }
 
@@ -461,6 +502,8 @@ func (a *archiver) getStatus() ArchiveStatus {
 		status.Problem = "a copy of the group may have changed the archive, so the leader waits for it: " + cmp.Or(health.cause, "no response")
 	case health.isSlow && (health.lastError == nil || health.isReachable):
 		status.Problem = health.describeLatency()
+	case a.failedScrubCount >= maxFailedScrubCount && a.record.IsActive:
+		status.Problem = "the archive cannot be verified: " + health.cause
 	case s.applied.Archive.IsActive && a.record.IsActive && !a.head.IsSuspended:
 		status.IsComplete = true
 	case health.lastError == nil && health.failedTicks >= suspensionTicks:

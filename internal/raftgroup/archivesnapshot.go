@@ -15,6 +15,8 @@ const (
 	// A snapshot reads the whole state, so one is due only when the log has grown by this fraction of it.
 	snapshotStateFraction = 2
 	scrubIntervalTicks    = 10
+	// The archive no longer counts as complete after maxFailedScrubCount consecutive failures to verify it.
+	maxFailedScrubCount = 3
 )
 
 // snapshotUploader keeps a snapshot of the current generation in the archive, and verifies the archive in between. It runs
@@ -59,20 +61,25 @@ func (a *archiver) advanceSnapshots() {
 		a.uploadSnapshot()
 	case applied.IsActive:
 		if a.scrubber == nil {
-			a.scrubber = s.config.Archive.NewScrubber(s.leaderTerm)
+			a.scrubber = a.archive.NewScrubber(s.leaderTerm)
 		}
 		scrubber := a.scrubber
-		a.callSnapshotStore(scrubber.Step, func() { u.waitTicks = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)) })
+		a.callSnapshotStore(scrubber.Step, true, func() {
+			u.waitTicks, a.failedScrubCount = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)), 0
+		})
 	}
 }
 
 // callSnapshotStore calls succeed only if call does and the uploader has not started over meanwhile.
-func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed func()) {
+func (a *archiver) callSnapshotStore(call func(context.Context) error, isRead bool, succeed func()) {
 	s := a.session
 	u, requiredIndex := &a.snapshots, a.requiredIndex
 	u.isCalling = true
 	s.runArchiveCall(a.ctx, 0, call, func(err error) {
 		u.isCalling = false
+		if err != nil || u.isLocated { // locateSnapshot succeeds between the attempts.
+			a.readFailures.record(err, s.config.Loop.Monotonic())
+		}
 		switch {
 		case a.requiredIndex != requiredIndex:
 		case errors.Is(err, walarchive.ErrCorrupt):
@@ -81,6 +88,9 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, succeed f
 			s.config.Logger.Warn("maintaining the archive failed", "error", err)
 			s.archiveHealth.cause = err.Error()
 			u.isLocated, u.waitTicks = false, suspendedRetryTicks
+			if isRead {
+				a.failedScrubCount++
+			}
 		default:
 			succeed()
 		}
@@ -97,11 +107,11 @@ func (a *archiver) reportArchiveCorruption(corruption error) {
 func (a *archiver) locateSnapshot() {
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) (err error) {
-		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrCorrupt) {
+		if snapshot, err = a.archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrCorrupt) {
 			return nil // advanceSnapshots treats it as missing.
 		}
 		return err
-	}, func() { a.recordSnapshot(snapshot) })
+	}, true, func() { a.recordSnapshot(snapshot) })
 }
 
 // recordSnapshot takes the newest snapshot, or nil.
@@ -132,17 +142,17 @@ func (a *archiver) uploadSnapshot() {
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) error {
 		return state.Guard.Run(func() (err error) {
-			snapshot, err = s.config.writeSnapshot(ctx, state)
+			snapshot, err = s.config.writeSnapshot(ctx, a.archive, state)
 			return err
 		})
-	}, func() {
+	}, false, func() {
 		s.replica.metrics.archiveSnapshots.Inc()
 		a.recordSnapshot(snapshot)
 	})
 }
 
-func (c *Config) writeSnapshot(ctx context.Context, state *stateStore) (_ *walarchive.Snapshot, err error) {
-	writer, err := c.Archive.BeginSnapshot(ctx)
+func (c *Config) writeSnapshot(ctx context.Context, archive *walarchive.Archive, state *stateStore) (_ *walarchive.Snapshot, err error) {
+	writer, err := archive.BeginSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

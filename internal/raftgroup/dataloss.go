@@ -29,6 +29,8 @@ type roundSummary struct {
 	hasEntries bool
 	// highestKept is highest.Last if no override gives up a log.
 	highestKept wal.Position
+	// awaitsYield means that a peer still runs an unchecked history that it is about to give up. An override would make it final.
+	awaitsYield bool
 	// isLossNew means that the loss is one from after the known overrides.
 	isLossNew bool
 	// generation and releasedIndex are the highest of the replicas that are not superseded.
@@ -45,7 +47,14 @@ func (rule *restartRule) summarizeRound() (summary roundSummary) {
 	}
 	ids, highest := slices.Sorted(maps.Keys(reports)), &summary.highest
 	// The most recent log has all committed entries of its history, even if it has not applied the start of that history.
-	newest := reports[slices.MaxFunc(ids, func(a, b uint64) int { return reports[a].Last.Compare(reports[b].Last) })]
+	newest := new(report)
+	for _, id := range ids {
+		if current := reports[id]; findCheckedReport(current, reports) != nil {
+			summary.awaitsYield = summary.awaitsYield || id != s.config.ID && !current.Waiting
+		} else if current.Last.Compare(newest.Last) > 0 && !slices.ContainsFunc(ids, func(otherID uint64) bool { return current.isMissingOverrideOf(reports[otherID]) }) {
+			newest = current
+		}
+	}
 	var otherVoters []*report
 	summary.hasEntries = s.archiveHealth.highestGeneration != 0
 	for _, id := range ids {

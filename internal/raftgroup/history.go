@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
@@ -13,7 +15,11 @@ const (
 	historyTermGap = 1 << 16
 	// maxHistoryTermJitter bounds the random part of the first term of a history.
 	maxHistoryTermJitter = 1 << 32
-	maxLineageLength     = 32
+	// unconfirmedTermJitter is that bound without a clock. It is small, because the term may be ahead of the time by as many microseconds.
+	unconfirmedTermJitter = 1 << 20
+	maxLineageLength      = 32
+	// A replica waits clockWaitTicks for the confirmation of its clock before it starts a history without it.
+	clockWaitTicks = 20
 )
 
 // errOtherHistory marks a disk with commands that the group has lost through a restore or an override.
@@ -36,14 +42,10 @@ func (r *Replica) GetHistory() (id uint64, isOverridden bool) {
 
 // GetOverrideID identifies the last history of the applied state in which an override was applied. It is 0 if none is known.
 func (r *Replica) GetOverrideID() uint64 {
-	if r.session != nil {
-		for _, start := range slices.Backward(r.session.applied.Lineage) {
-			if start.Overridden {
-				return start.Term
-			}
-		}
+	if r.session == nil {
+		return 0
 	}
-	return 0
+	return r.session.applied.getOverrideID()
 }
 
 // GetAppliedPosition returns the last applied entry. During Apply, that is the entry before the command's.
@@ -113,18 +115,87 @@ func excludesPosition(starts lineage, p wal.Position) bool {
 }
 
 // supersedes reports whether r has committed a history that is missing committed entries of other. The commit index is
-// not stored, so all entries of a replica that has missed an override count as committed.
+// not stored, so all entries of a replica that has missed an override count as committed. An unchecked history supersedes no checked one.
 func (r *report) supersedes(other *report) bool {
+	if isYielding := r.Applied.yieldsTo(&other.Applied); isYielding || other.Applied.yieldsTo(&r.Applied) {
+		return !isYielding
+	}
+	if isMissing := r.isMissingOverrideOf(other); isMissing || other.isMissingOverrideOf(r) {
+		return !isMissing
+	}
 	return excludesPosition(r.Applied.Lineage, other.Applied.Position) ||
 		r.Applied.Override > other.KnownOverride && excludesPosition(r.Applied.Lineage, other.Last)
 }
 
+// isMissingOverrideOf reports whether r has terms beyond an override of other, without knowing it. Only wrong clocks give
+// a history that an operator has given up such terms, so they decide nothing.
+func (r *report) isMissingOverrideOf(other *report) bool {
+	id := other.Applied.getOverrideID()
+	return id != 0 && other.Applied.Override > r.Applied.Override && other.Applied.Override >= r.KnownOverride && r.Applied.Position.Term >= id &&
+		!slices.ContainsFunc(r.Applied.Lineage, func(start historyStart) bool { return start.Term == id })
+}
+
+func (r *appliedRecord) getOverrideID() uint64 {
+	for _, start := range slices.Backward(r.Lineage) {
+		if start.Overridden {
+			return start.Term
+		}
+	}
+	return 0
+}
+
 // makeHistoryTerm returns the first term of a history, which identifies it. The wall clock puts it above the terms of
 // histories that no present disk knows. The random part keeps it distinct from them if the clock is behind highestTerm.
+// An unconfirmed clock is not used, because a term that is ahead would outrank later histories.
 func (s *session) makeHistoryTerm(highestTerm uint64) uint64 {
+	if s.config.Loop.CheckClock() != nil {
+		s.historyClock.isPending, s.historyClock.startTime = true, s.config.Loop.Monotonic()
+		return highestTerm + historyTermGap + s.config.Random.Uint64N(unconfirmedTermJitter)
+	}
 	now := uint64(max(s.config.Loop.Now().UnixMicro(), 0))
 	term := max(highestTerm+historyTermGap, now)
 	return term + s.config.Random.Uint64N(min(historyTermGap+(term-now)/16, maxHistoryTermJitter))
+}
+
+// historyClock makes the terms of histories follow a confirmed clock.
+type historyClock struct {
+	session *session
+
+	unconfirmedTicks int
+	// isPending means that a history has started without the clock, at the monotonic startTime.
+	isPending bool
+	startTime time.Duration
+}
+
+// tick starts another history once the clock is confirmed, unless a peer's clock has raised the term since startTime.
+func (c *historyClock) tick() {
+	s := c.session
+	if s.config.Loop.CheckClock() != nil {
+		c.unconfirmedTicks++
+		return
+	}
+	c.unconfirmedTicks = 0
+	if c.isPending && s.node != nil {
+		c.isPending = false
+		if s.hardState.Term < uint64(max(s.config.Loop.Now().Add(c.startTime-s.config.Loop.Monotonic()-clock.MaxOffset).UnixMicro(), 0)) {
+			s.raiseTerm(s.makeHistoryTerm(s.hardState.Term))
+		}
+	}
+}
+
+// awaitClock reports whether the replica must wait before it starts a history. It rejects an override without a confirmed clock,
+// because nothing else puts the number of that override above the histories that it gives up.
+func (rule *restartRule) awaitClock() (isWaiting bool) {
+	s := rule.session
+	err := s.config.Loop.CheckClock()
+	if err == nil || s.historyClock.unconfirmedTicks < clockWaitTicks {
+		return err != nil
+	}
+	if isWaiting = rule.overridden; isWaiting {
+		rule.overridden = false
+		s.replica.override.finish(fmt.Errorf("an override needs a confirmed clock: %w", err))
+	}
+	return isWaiting
 }
 
 func (s *session) failWithOtherHistory() {

@@ -173,6 +173,8 @@ type appliedRecord struct {
 	Checksum uint32
 	// Membership is that of the last applied wal.EntryMembership.
 	Membership wal.Membership
+	// UncheckedStart, unless it is zero, is the first history since whose start the group has acknowledged nothing.
+	UncheckedStart historyStart
 }
 
 // archiveRecord is what the log says about the archive. Its zero value is a group that has never had one.

@@ -138,8 +138,8 @@ func (z *address) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Group)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
@@ -170,6 +170,15 @@ func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Membership")
 		return
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.UncheckedStart.Term)
+	o, err = z.UncheckedStart.Previous.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UncheckedStart", "Previous")
+		return
+	}
+	o = msgp.AppendBool(o, z.UncheckedStart.Overridden)
 	return
 }
 
@@ -285,6 +294,48 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncheckedStart")
+			return
+		}
+		for zb0004 > 0 {
+			z.UncheckedStart.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedStart", "Term")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			bts, err = z.UncheckedStart.Previous.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedStart", "Previous")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.UncheckedStart.Overridden, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UncheckedStart", "Overridden")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -303,7 +354,7 @@ func (z *appliedRecord) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += 1 + msgp.Uint64Size + z.Lineage[za0001].Previous.Msgsize() + msgp.BoolSize
 	}
-	s += z.Archive.Msgsize() + msgp.Uint32Size + z.Membership.Msgsize()
+	s += z.Archive.Msgsize() + msgp.Uint32Size + z.Membership.Msgsize() + 1 + msgp.Uint64Size + z.UncheckedStart.Previous.Msgsize() + msgp.BoolSize
 	return
 }
 

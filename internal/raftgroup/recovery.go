@@ -116,10 +116,8 @@ func (rec *recovery) acceptLoss(lastReplay *replayResult) {
 	}
 }
 
-// yieldToArchive follows the failure of a session whose history the archive with head has replaced.
-func (rec *recovery) yieldToArchive(head walarchive.Head) {
-	rec.unusable.archiveEnd = wal.Position{Term: head.Last.Term, Index: head.Last.Index}
-}
+// yieldTo follows the failure of a session whose history gives way to an archive or a disk that ends at end.
+func (rec *recovery) yieldTo(end wal.Position) { rec.unusable.archiveEnd = end }
 
 // reopenWithoutReport opens the disk again, to shorten the log. Until then, peers get no report of it.
 func (rec *recovery) reopenWithoutReport() {
@@ -140,7 +138,7 @@ type unusableDisk struct {
 	unhealthyCount int
 	// isLossAccepted means that an override, on any replica, has given up the history of the disk.
 	isLossAccepted bool
-	// archiveEnd, unless it is zero, is the last entry of an archive that has replaced the history of the disk.
+	// archiveEnd, unless it is zero, is the last entry of an archive or a disk that has replaced the history of the disk.
 	archiveEnd wal.Position
 }
 

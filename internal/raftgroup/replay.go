@@ -88,9 +88,9 @@ func (p *replayer) tick() {
 	}
 }
 
-// probeArchive lets a follower take over from a leader that alone cannot reach the archive.
+// probeArchive lets a follower take over from a leader that alone cannot reach the archive, and keeps a preferred one that cannot from doing so.
 func (p *replayer) probeArchive() {
-	if p.session.applied.Archive.IsActive {
+	if p.session.applied.Archive.IsActive && !p.session.config.Preferred {
 		p.session.archiveHealth.isReachable = false
 	} else if p.probeTicks++; p.probeTicks%replayIntervalTicks == 0 {
 		p.compareWithArchive()
@@ -176,7 +176,7 @@ func (p *replayer) describeRemedy() string {
 
 // findReplayProblem returns why a replay cannot reach head, as far as that is known, or "".
 func (p *replayer) findReplayProblem(head walarchive.Head) string {
-	if !head.IsCorrupt && p.session.relateEntry(head.Last) == relationConflicting && !p.isSupersededBy(head.Generation) && !p.isUncheckedBeyond(head) {
+	if !head.IsCorrupt && p.session.relateEntry(head.Last) == relationConflicting && !p.isSupersededBy(head.Generation) && !p.session.applied.yieldsToArchive(head) {
 		return replayProblemPrefix + p.makeConflictError(head).Error()
 	}
 	if result := p.result; result != nil && result.head == head && p.session.config.Loop.Monotonic()-result.time < replayProblemLifetime {
@@ -193,6 +193,7 @@ func (p *replayer) compareWithArchive() {
 	}
 	p.isLocating, p.isHeadOutdated = true, false
 	var head walarchive.Head
+	startTime := s.config.Loop.Monotonic()
 	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) (err error) {
 		head, err = s.config.Archive.FindHead(ctx)
 		return err
@@ -203,6 +204,7 @@ func (p *replayer) compareWithArchive() {
 			return
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
+		health.hasSlowReads = s.config.Loop.Monotonic()-startTime > 2*maxArchiveLatency // FindHead makes two calls.
 		switch isJoining := s.restart.hasMinimumPosition && s.node == nil; {
 		case isJoining || s.downloads.isBusy() || s.leaderID != raft.None && !p.isRollback:
 		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:
@@ -317,31 +319,35 @@ func (p *replayer) isSupersededBy(generation uint64) bool {
 	return generation > p.session.applied.Archive.Generation && p.session.applied.Position.Term <= generation
 }
 
-// isUncheckedBeyond reports whether the group has started on old disks without its archive, and has revealed nothing since,
-// while head is that of a complete archive of the last checked history or a later one. The archive then wins a conflict.
-func (p *replayer) isUncheckedBeyond(head walarchive.Head) bool {
-	s := p.session
-	checker, isChecker := s.config.StateMachine.(HistoryChecker)
-	if !isChecker || head.IsCorrupt || head.IsSuspended || s.applied.Archive.IsActive {
-		return false
-	}
-	historyID, _ := s.replica.GetHistory()
-	checkedID := checker.GetCheckedHistoryID()
-	return historyID != checkedID && head.Last.Term >= checkedID
-}
-
 func (p *replayer) makeConflictError(head walarchive.Head) error {
 	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, p.session.applied.Position, wal.Position{Term: head.Last.Term, Index: head.Last.Index})
 }
 
 // resolveArchiveConflict handles applied entries that the archive's history is missing.
 func (p *replayer) resolveArchiveConflict(run *replayRun) {
-	if !p.isSupersededBy(run.generation) && !p.isUncheckedBeyond(run.head) {
+	if !p.isSupersededBy(run.generation) && !p.session.applied.yieldsToArchive(run.head) {
 		p.finishReplay(run, p.makeConflictError(run.head))
 		return
 	}
-	p.session.failWithOtherHistory()
-	p.session.replica.recovery.yieldToArchive(run.head)
+	s := p.session
+	var archived report
+	s.runArchiveCall(s.ctx, 0, func(ctx context.Context) error {
+		snapshot, err := s.config.Archive.FindSnapshot(ctx)
+		if snapshot != nil && snapshot.Generation == run.generation {
+			_, err = archived.Applied.UnmarshalMsg(snapshot.Metadata)
+		}
+		return err
+	}, func(err error) {
+		switch {
+		case err != nil && !errors.Is(err, walarchive.ErrCorrupt):
+			p.finishReplay(run, err)
+		case archived.isMissingOverrideOf(s.makeReport()):
+			p.finishReplay(run, p.makeConflictError(run.head))
+		default:
+			s.failWithOtherHistory()
+			s.replica.recovery.yieldTo(wal.Position{Term: run.head.Last.Term, Index: run.head.Last.Index})
+		}
+	})
 }
 
 // replayLog stores and applies the archived entries that follow the applied one. The call has no timeout, because a slow
@@ -379,7 +385,11 @@ func (p *replayer) replayLog(run *replayRun) {
 				}
 			}
 		}
-		p.prepareReplayedTerm(id.Term)
+		term := id.Term
+		if len(missing) > 0 && missing[0].GetIndex() <= s.tail.last.Index && s.restart.hasMinimumPosition {
+			term = max(term, s.hardState.Term+1) // It voids the leader's record of the replaced entries, which that would probe without end.
+		}
+		p.prepareReplayedTerm(term)
 		s.tail.trackEntries(missing)
 		s.writes.enqueue(writeRequest{entries: missing, done: func() { p.applyReplayedEntries(run, entries) }})
 	})

@@ -159,8 +159,9 @@ func (rule *restartRule) finishRound() {
 		return
 	}
 	summary := rule.summarizeRound()
-	if summary.isLossNew && unresponsiveCount > 0 ||
+	if summary.awaitsYield || summary.isLossNew && unresponsiveCount > 0 ||
 		!rule.hasMinimumPosition && !s.voters.isMajority(summary.caughtUpCount) && !s.replay.hasConsultedArchive(&summary) ||
+		!rule.hasMinimumPosition && (rule.overridden || !s.voters.isMajority(summary.caughtUpCount)) && rule.awaitClock() ||
 		unresponsiveCount > 0 && !rule.overridden && !rule.fencePeers(&summary, unresponsiveCount) {
 		rule.repeatRound()
 		return
@@ -229,7 +230,7 @@ func (rule *restartRule) requestRejoinEntry(id uint64, query *peerQuery) {
 		s.post(func() {
 			query.inFlight = false
 			// Once the replica has joined, its own acknowledgment may have committed the entry.
-			if err != nil || rule.hasMinimumPosition || s.replay.run != nil {
+			if err != nil || rule.hasMinimumPosition || s.replay.run != nil || response.Applied.yieldsTo(&s.applied) {
 				return
 			}
 			// A quorum follows this leader, so its history holds even if a wrong clock gave it the lower terms.

@@ -65,6 +65,7 @@ type session struct {
 
 	// The choice of the voters and of the leader.
 	restart      restartRule
+	historyClock historyClock
 	voters       voterSet
 	change       voterChanger
 	election     election
@@ -94,6 +95,7 @@ func (r *Replica) newSession() *session {
 	s.release.session = s
 	s.applier.session = s
 	s.restart.session = s
+	s.historyClock.session = s
 	s.voters.session = s
 	s.change.session = s
 	s.election.session = s
@@ -163,6 +165,8 @@ func (s *session) tick() {
 	if s.leaderTerm == 0 {
 		s.replay.tick()
 	}
+	s.historyClock.tick()
+	s.restart.yieldToCheckedPeer()
 	s.restart.tick()
 	if s.node != nil && !s.detached {
 		s.restart.retireOverride()

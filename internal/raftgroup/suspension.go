@@ -100,6 +100,12 @@ func (a *archiver) mayBypassArchive() bool {
 	return !f.isFenced && f.waitTicks <= 0 && a.objection == ""
 }
 
+// isMissingArchive reports whether the archive would be suspended with this replica as the leader, as far as it has measured that.
+func (s *session) isMissingArchive() bool {
+	isMeasured := !s.applied.Archive.IsActive || s.config.Preferred && s.leaderTerm == 0
+	return s.config.Archive != nil && isMeasured && (!s.archiveHealth.isReachable || s.archiveHealth.hasSlowReads)
+}
+
 // recordLatency takes the duration of a successful call.
 func (h *archiveHealth) recordLatency(latency time.Duration, isWrite bool) {
 	excess := min(latency-maxArchiveLatency, maxCallExcessLatency)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
 // startCopiesOfPausedGroup pauses g, and returns copies of it that have acknowledged further commands.
@@ -156,4 +158,29 @@ func TestOldDisksWaitForOverrideAfterARecordedSuspension(t *testing.T) {
 	g.acknowledged = g.acknowledged[:5]
 	g.checkConvergence()
 	g.checkArchiveHasEverything()
+}
+
+func TestPreferredReplicaWithoutTheArchiveDoesNotLead(t *testing.T) {
+	for name, impair := range map[string]func(*testGroup, *testMember){
+		"unreachable": func(g *testGroup, member *testMember) { g.Block(member.Name, simenv.ArchiveName) },
+		"slow":        func(_ *testGroup, member *testMember) { member.ArchiveLatency = 500 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t, 3)
+			preferred := g.members[0]
+			g.archive, preferred.configure = simenv.NewArchiveServer(), func(config *Config) { config.Preferred = true }
+			g.startAll()
+			isLeading := func() bool { return g.findLeader() == preferred }
+			g.waitUntil(20*time.Second, "the preferred replica leads", isLeading)
+			impair(g, preferred)
+			g.commit(20)
+			g.awaitCompleteArchive()
+			if isLeading() || g.RunUntil(2*time.Minute, isLeading) {
+				t.Error("the preferred replica leads")
+			}
+			g.Heal()
+			preferred.ArchiveLatency = 0
+			g.waitUntil(time.Minute, "the preferred replica leads again", isLeading)
+		})
+	}
 }

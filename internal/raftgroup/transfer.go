@@ -94,7 +94,7 @@ func (t *transferController) hasMoreEligiblePeer() bool {
 func (t *transferController) getEligibility() leadership.Eligibility {
 	s := t.session
 	own := leadership.Eligibility{Causes: s.replica.ineligibility.causes, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
-	own.IsMissingArchive = s.config.Archive != nil && !s.applied.Archive.IsActive && !s.archiveHealth.isReachable
+	own.IsMissingArchive = s.isMissingArchive()
 	if s.measurements.isMissingQuorum {
 		own.Causes |= leadership.CauseNoQuorum
 	}

@@ -53,7 +53,7 @@ func newMirrorStatus(verifier *mtc.Verifier, uploader *mirrorclient.Uploader) Mi
 // Status may be called from any goroutine.
 func (s *Sequencer) Status() Status {
 	status, raft := *s.status.Load(), s.replica.Status()
-	if !raft.Ready || raft.Leader != status.Leader {
+	if !raft.Ready || raft.Leader != status.Leader || status.Ready && raft.Term != status.Term {
 		status.Ready, status.Reason = false, raft.Reason
 		if raft.Ready {
 			status.Reason = "the leader has just changed"
@@ -69,6 +69,7 @@ func (s *Sequencer) updateStatus() {
 	if !s.loaded {
 		return
 	}
+	status.Term, _ = s.replica.GetAppliedPosition() // The replica may become ready in a later history before the next update.
 	log, landmark := s.state.GetCurrentLog(), s.state.GetLatestLandmark(s.state.GetLogNumber())
 	// A halt that is only replayed may have ended.
 	status.Reason, status.Halted = s.state.GetHaltReason(), s.state.GetHaltReason() != "" && s.replica.Status().HasAppliedMinimumPosition

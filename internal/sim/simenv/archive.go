@@ -86,7 +86,7 @@ func (c archiveClient) checkConnection(isUrgent bool) error {
 		c.process.workDuration += deadConnectionTimeout
 		return errors.New("the connection to the archive is unresponsive")
 	}
-	c.process.workDuration += c.server.Latency
+	c.process.workDuration += c.server.Latency + c.process.machine.ArchiveLatency
 	if m := c.process.machine; c.server.IsDown || !c.process.IsAlive() || m.environment.blocked[link{m.Name, ArchiveName}] {
 		return errArchiveUnreachable
 	}

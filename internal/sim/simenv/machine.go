@@ -20,10 +20,14 @@ type Machine struct {
 	Disk *Disk
 	// ClockOffset is added to the wall clock of its processes.
 	ClockOffset time.Duration
+	// ClockError is the result of CheckClock, unless the program replaces the clock.
+	ClockError error
 	// WorkLatency is the longest delay before, and again after, the work of Process.Go.
 	WorkLatency time.Duration
 	// MinWorkLatency is added to the delay before that work.
 	MinWorkLatency time.Duration
+	// ArchiveLatency is added to each call to the archive.
+	ArchiveLatency time.Duration
 
 	environment *Environment
 	role        rpc.Role
@@ -134,7 +138,7 @@ func (p *Process) IsPaused() bool { return p.paused }
 type systemClock struct{ machine *Machine }
 
 func (c systemClock) Now() time.Time    { return c.machine.environment.Now().Add(c.machine.ClockOffset) }
-func (c systemClock) CheckClock() error { return nil }
+func (c systemClock) CheckClock() error { return c.machine.ClockError }
 
 // Monotonic implements eventloop.Loop.
 func (p *Process) Monotonic() time.Duration {

@@ -37,6 +37,16 @@ func listArchiveMutations() []mutation {
 			"suspension beside another writer", "raftgroup/suspension.go", "return !f.isFenced && f.waitTicks <= 0 &&", "return true ||",
 			raftTests, "TestResumedGroup", "fork",
 		},
+		{"generation of an unchecked history", "raftgroup/archiver.go", "if s.isHistoryUnchecked() {", "if false {", raftTests, seeds, "timeout of|but acknowledged"},
+		{
+			"unchecked history supersedes a disk", "raftgroup/unchecked.go", "return r.isUnchecked() && excludesPosition(", "return false && excludesPosition(",
+			raftTests, seeds, "timeout of|but acknowledged",
+		},
+		{
+			"term from an unconfirmed clock", "raftgroup/history.go", "if s.config.Loop.CheckClock() != nil {\n\t\ts.historyClock", "if false {\n\t\ts.historyClock",
+			raftTests, seeds, "timeout of|but acknowledged",
+		},
+		{"terms outrank an override", "raftgroup/history.go", "return id != 0 &&", "return false &&", raftTests, "TestOverrideOutranks", "timeout of|but acknowledged|fork at"},
 		{"suspended head replayed", "raftgroup/replay.go", "case head.IsSuspended &&", "case false &&", raftTests, seeds, "fork at|stale read"},
 		{
 			"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "",

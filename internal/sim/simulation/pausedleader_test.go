@@ -113,7 +113,7 @@ func (r *pauseRun) awaitProgress(count int) {
 
 // prepare returns the leader once its followers' old disks are missing acknowledged commands.
 func (r *pauseRun) prepare() (leader *node) {
-	r.runUntil(recoveryTimeout, r.group.hasCompleteArchive)
+	r.runUntil(recoveryTimeout, func() bool { return r.group.hasCompleteArchive() && r.group.hasConverged() }) // Each old disk has the setup.
 	r.oldDisks = r.group.cloneDisks()
 	r.awaitProgress(1)
 	return r.group.findLeader()

@@ -106,13 +106,34 @@ func (r *recovery) recoverFromLoss(g *group) {
 		}
 	}
 
+	isUnchecked := r.isHalted()
 	r.injectFaults(func() { r.returnDisks(g, earlierDisks) })
+	if isUnchecked {
+		r.recoverFromReturnedDisk(g)
+	}
 	r.waitForGroup(g, "has caught up", func() bool { return g.isReady() && r.isSequencerResponding() })
 	if !r.isHalted() {
 		for _, o := range r.orders {
 			r.rereadOrder(o)
 		}
 	}
+}
+
+// recoverFromReturnedDisk follows the advice of a group that has failed its check, and has given way to a disk with more data.
+func (r *recovery) recoverFromReturnedDisk(g *group) {
+	hasAdvice := func() bool {
+		return slices.ContainsFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, "have lost their data") })
+	}
+	if !r.runUntil(operatorInterval, hasAdvice) {
+		return
+	}
+	r.logger.Info("the group has given way to a returned disk", "group", g.name)
+	stableCount := 0
+	g.isRecovering, r.eventCount = true, 0
+	r.putOrdersAtRisk()
+	r.operate(g, &stableCount)
+	r.waitForGroup(g, "serves again", func() bool { return stableCount > 2 && r.isSequencerResponding() })
+	g.isRecovering = false
 }
 
 func (r *recovery) putOrdersAtRisk() {
