@@ -92,6 +92,12 @@ func (g *Groups) ListShards() (callers []rpc.Caller) {
 	return callers
 }
 
+// CountShards includes the shards with orders that only the responding peers know. It blocks.
+func (g *Groups) CountShards() int {
+	topology, _ := g.network.Topology.Fetch() // Without a majority, a lower bound is the best count.
+	return max(len(g.network.live.Current().Cluster.Shards), topology.OrderShardCount)
+}
+
 type failingCaller struct{ err error }
 
 func (c failingCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, error)) {

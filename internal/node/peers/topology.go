@@ -123,7 +123,7 @@ func (c *TopologyChecker) serveWaiters() {
 	}
 }
 
-// Fetch returns the cluster's topology as of this call. The caller must not change it.
+// Fetch returns the cluster's topology as of this call. With an error, it has only what a minority has replied. The caller must not change it.
 func (c *TopologyChecker) Fetch() (topology *nodeapi.Topology, err error) {
 	finished := make(chan struct{})
 	c.startQuery(func(result *nodeapi.Topology, failure error) {

@@ -46,7 +46,7 @@ func (e *Environment) startSequencer() (*Role, error) {
 	operations := &sequenceradmin.Service{
 		Sequencer: e.Groups.GetOwnSequencer(), ListReaders: sequencerConfig.ListReaders,
 		ListShards: e.Groups.ListShards, CAIndex: e.Config.Member.CAIndex, GetOtherCAs: e.listOtherCAs,
-		GetShardCount: func() int { return len(e.Live.Current().Cluster.Shards) },
+		GetShardCount: e.Groups.CountShards,
 		LogNumber:     sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: e.Keys.Signer, Loop: e.Loop, Logger: e.Logger, ReaderStartTimeout: 5 * time.Second,
 	}
 	for index, mirror := range e.Config.Cluster.Mirrors {

@@ -9,9 +9,10 @@
 **Cause.** Each node took its own file for the whole cluster.
 
 **Fix.** A node [confirms the topology with its peers](../../outdated-cluster-files.md) before each such answer, and otherwise responds with an error. The same check covers orders lists, revocation by control of the
-names, renewals at a limit, renewal information, and the sequencer's commands that read all shards. An outdated replica is ineligible to lead, and an outdated node is a fault in the status.
+names, renewals at a limit, renewal information, and the sequencer's commands that read all shards. `recover` counts the shards that only the peers know, so that those learn of a lost log too. An outdated replica is ineligible to lead, and an outdated node is a fault in the status.
 
 **Cost.** Between the first and the last reload of an activation or a retirement, `mtca status` exits with 1, and leaders move to replicas that have reloaded. A report of a compromised key gets 503
 until one replica of its sequencer has reloaded an activation.
 
-**Tests.** `TestFrontendThatMissedAShardDeniesNoOrder`, `TestNodesThatMissedAnActivationConfirmNoKeyCompromise`, `TestShardLeaderThatMissedAnActivationTransfersLeadership`.
+**Tests.** `TestFrontendThatMissedAShardDeniesNoOrder`, `TestNodesThatMissedAnActivationConfirmNoKeyCompromise`, `TestShardLeaderThatMissedAnActivationTransfersLeadership`,
+`TestSequencerReplicaThatMissedShardsOmitsNone`.
