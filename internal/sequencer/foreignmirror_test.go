@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -33,7 +34,7 @@ type foreignCluster struct {
 	intercept atomic.Pointer[func(index int, writer http.ResponseWriter, request *http.Request) (hasResponded bool)]
 }
 
-func startForeignCluster(t *testing.T, behavior mirrortest.Behavior) *foreignCluster {
+func startForeignCluster(t *testing.T, behavior mirrortest.Behavior, configure ...func(*sequencer.Config)) *foreignCluster {
 	c := new(foreignCluster)
 	var mirrors []sequencer.Mirror
 	c.Cluster, c.shard = startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
@@ -52,6 +53,9 @@ func startForeignCluster(t *testing.T, behavior mirrortest.Behavior) *foreignClu
 			mirrors = append(mirrors, sequencer.Mirror{Verifier: signer.Verifier(), Transport: mirrorclient.NewHTTPTransport(server.URL)})
 		}
 		config.Mirrors = slices.Clone(mirrors)
+		for _, change := range configure {
+			change(config)
+		}
 	}})
 	return c
 }
@@ -238,6 +242,94 @@ func TestFalseClaimsForEveryLogCostOneLogNumberForEachRecovery(t *testing.T) {
 	requireErrorText(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{}), "has halted again")
 	if number := c.WaitForStatus("the leader has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted }).Status().LogNumber; number > 2 {
 		t.Errorf("the current log is %d, expected at most 2", number)
+	}
+}
+
+// claimSize makes the first mirror respond to each add-checkpoint for a log with an ever larger pending size.
+func (c *foreignCluster) claimSize(logNumber uint16) (claimCount *atomic.Uint64) {
+	claimCount = new(atomic.Uint64)
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index != 0 || request.URL.Path != mirrorapi.PathAddCheckpoint {
+			return false
+		}
+		body, _ := io.ReadAll(request.Body) // The mirror rejects a truncated one.
+		if request.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte(mtc.LogOrigin(c.CA.ID(), logNumber)+"\n")) {
+			return false
+		}
+		writer.WriteHeader(http.StatusConflict)
+		_, _ = writer.Write(mirrorapi.MarshalSize(1000 + claimCount.Add(1)))
+		return true
+	}))
+	return claimCount
+}
+
+// startArchivedForeignCluster returns once the leader has the first mirror's cosignature of one entry.
+func startArchivedForeignCluster(t *testing.T) *foreignCluster {
+	c := startForeignCluster(t, mirrortest.Tessera, newTestArchive(t).configure)
+	waitForArchive(c.Cluster)
+	c.shard.Issue(1)
+	c.waitForSizes(1, 1, c.mirrors...)
+	c.waitForFirstMirror(1)
+	return c
+}
+
+func (c *foreignCluster) waitForFirstMirror(cosignedSize uint64) {
+	c.WaitForStatus("the leader has the first mirror's cosignature", func(status sequencer.Status) bool {
+		return status.Leader && len(status.Mirrors) > 0 && status.Mirrors[0].CosignedSize == cosignedSize
+	})
+}
+
+func TestClaimThatNoRollbackExplainsOnlyExcludesTheMirror(t *testing.T) {
+	c := startArchivedForeignCluster(t)
+	claimCount := c.claimSize(1)
+	for index := range uint64(2) {
+		expectedCount := claimCount.Load() + 3
+		c.WaitUntil("the mirror has repeated its claim", func() bool { return claimCount.Load() >= expectedCount })
+		checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(1, 1+index))
+		backUp(c.Replicas...)
+	}
+	c.intercept.Store(nil)
+	c.shard.Issue(1)
+	c.waitForFirstMirror(4)
+	c.shard.Issue(1) // Its commands follow the end of the refutation.
+
+	// After a restart, a claim of the corrected mirror may be true again.
+	sequencertest.StopNodes(c.Replicas...)
+	c.claimSize(1)
+	sequencertest.StartNodes(c.Replicas...)
+	waitForHalt(t, c.Cluster, "the claim is unsigned")
+}
+
+func TestDelayedCheckpointOfALostHistoryHaltsDespiteACompleteArchive(t *testing.T) {
+	c := startArchivedForeignCluster(t)
+	backUp(c.Replicas...)
+	c.waitForFirstMirror(1)
+	waitForArchive(c.Cluster)
+	submitCheckpoint(t, c.mirrors[0], signLostCheckpoint(c.Cluster, c.shard.Orders[0]))
+	waitForHalt(t, c.Cluster, "claims a pending checkpoint of size 2")
+}
+
+func TestClaimForAClosedLogOpensItOnlyInARecovery(t *testing.T) {
+	t.Parallel()
+	for name, isDismissed := range map[string]bool{"dismissed": true, "accepted": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startForeignCluster(t, mirrortest.Tessera)
+			c.shard.Issue(1)
+			c.waitForSizes(1, 1, c.mirrors...)
+			testutil.RequireNoError(t, moveToNextLog(c.Cluster, 1, false))
+			sequencertest.StopNodes(c.Replicas...)
+			c.claimSize(1)
+			sequencertest.StartNodes(c.Replicas...)
+			waitForHalt(t, c.Cluster, "the claim is unsigned; see")
+			c.intercept.Store(nil)
+			results, err := c.newAdmin().Recover(t.Context(), &sequencerapi.RecoveryRequest{DismissClaim: isDismissed})
+			if isClosedAgain := strings.Contains(strings.Join(results, " "), "Log 1 is closed"); err != nil || isClosedAgain == isDismissed {
+				t.Fatalf("the recovery has the results %q and the error %v", results, err)
+			}
+			if serial := c.shard.Issue(1)[0].Serial; isDismissed && serial != mtc.NewSerial(2, 0) {
+				t.Errorf("the next order is at %s, expected the start of log 2", serial.Describe())
+			}
+		})
 	}
 }
 

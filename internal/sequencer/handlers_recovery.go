@@ -28,6 +28,9 @@ func (l *leader) handleAwaitHistoryCheck(waiver *sequencerapi.Waiver, reply func
 			}
 			log := l.state.GetCurrentLog()
 			status := &sequencerapi.HistoryStatus{LogNumber: l.log.Number, Size: log.Size, CertifiedSize: log.CertifiedSize, HaltReason: l.state.GetHaltReason()}
+			if reopening := l.detector.findReopening(); reopening != nil {
+				status.ReopenableLog = reopening.LogNumber
+			}
 			if !isDecided() {
 				status.WaitReason = l.detector.history.describeWait()
 			}
@@ -37,6 +40,14 @@ func (l *leader) handleAwaitHistoryCheck(waiver *sequencerapi.Waiver, reply func
 }
 
 func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*sequencerapi.Progress, error)) {
+	if step.AcceptedHalt != "" {
+		if reopening := l.detector.findReopening(); reopening != nil && reopening.AcceptedHalt == step.AcceptedHalt {
+			l.commit(&state.Command{Reopening: reopening}, func(err error) { reply(new(sequencerapi.Progress), err) })
+		} else {
+			reply(new(sequencerapi.Progress), nil) // The step is repeated, and the caller reads the status again.
+		}
+		return
+	}
 	l.propose(&state.Command{Restore: step}, replyWithResult(func(progress *sequencerapi.Progress, err error) {
 		if err == nil {
 			progress.Frontier, err = l.state.GetStore(progress.LogNumber).ReadFrontier(progress.Size)

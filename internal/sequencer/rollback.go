@@ -43,7 +43,7 @@ type rollbackDetector struct {
 }
 
 func newRollbackDetector(shared *leadership) *rollbackDetector {
-	d := &rollbackDetector{leadership: shared}
+	d := &rollbackDetector{leadership: shared, claims: newMirrorClaims()}
 	d.history.detector = d
 	return d
 }
@@ -61,6 +61,11 @@ func (d *rollbackDetector) start() {
 func (d *rollbackDetector) watchUploads(index int, config *mirrorclient.Config) {
 	config.OnAhead = func(claimedSize, targetSize uint64) { d.examineClaim(index, claimedSize, targetSize) }
 	config.OnInconsistent = func() { d.examineInconsistency(d.config.Mirrors[index]) }
+	recordCosigned := config.OnCosigned
+	config.OnCosigned = func(result mirrorclient.Result) {
+		d.observeCosignature(index, result.Size)
+		recordCosigned(result)
+	}
 }
 
 // checkPassed returns why the leader may accept no run yet, or nil.
@@ -347,14 +352,20 @@ func (d *rollbackDetector) checkLogResponse(logNumber uint16, findContradiction 
 // commitHalt halts for a contradiction in log logNumber.
 func (d *rollbackDetector) commitHalt(logNumber uint16, reason string, done func(error)) {
 	switch first := d.getFirstCheckedLog(); {
+	case logNumber < d.log.Number && sequencerapi.IsUnsignedClaim(reason):
+		d.commit(&state.Command{HaltReason: reason}, done) // The operator may dismiss it, so only a recovery opens the log again.
 	case logNumber < d.log.Number:
-		reason = fmt.Sprintf("%s; log %d is open again", reason, first)
-		d.commit(&state.Command{Reopening: &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: reason}}, done)
+		d.commit(&state.Command{Reopening: d.newReopening(reason)}, done)
 	case first < d.log.Number && d.history.awaitsClosedLogComparison():
 		done(errNoResponse) // After a restore of the current log, no leader would compare the closed ones.
 	default:
 		d.commit(&state.Command{HaltReason: reason}, done)
 	}
+}
+
+func (d *rollbackDetector) newReopening(reason string) *state.Reopening {
+	first := d.getFirstCheckedLog()
+	return &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: fmt.Sprintf("%s; log %d is open again", reason, first)}
 }
 
 // advanceRollbackCheck passes the check with a linearizable read after the responses.

@@ -156,6 +156,8 @@ func (h *historyCheck) queryPendingSize(mirror Mirror, logNumber uint16, done fu
 						switch {
 						case !d.IsActive() || cosigned != nil && cosigned.Size >= size || logNumber < d.getFirstCheckedLog():
 							done(err)
+						case d.state.IsMirrorRefuted(mirror.getID()):
+							done(fmt.Errorf("it claims pending size %d of log %d, after an earlier false claim", size, logNumber))
 						case !h.isVerified && logNumber == d.log.Number && size <= d.state.GetCurrentLog().Size:
 							done(fmt.Errorf("it claims pending size %d of log %d: %w", size, logNumber, errUnsealedSize))
 						default:
@@ -189,7 +191,8 @@ func (h *historyCheck) advance() {
 		d.StartTask(&d.check.task, "halt", func(finish func(error)) { d.commitHalt(d.log.Number, reason, finish) })
 	default:
 		id, _ := d.replica.GetHistory()
-		d.StartTask(&d.check.task, "record the checked history", func(finish func(error)) { d.commit(&state.Command{CheckedHistoryID: id}, finish) })
+		checked := &state.Command{CheckedHistoryID: id, CheckedEnd: mtc.NewSerial(d.log.Number, log.Size)}
+		d.StartTask(&d.check.task, "record the checked history", func(finish func(error)) { d.commit(checked, finish) })
 	}
 }
 
@@ -245,7 +248,7 @@ func (h *historyCheck) listAwaitedNodes() (nodes []string) {
 	}
 	hasQuorum, needsAnother := h.hasMirrorQuorum(), h.dependsOnRestartedMirror()
 	for i, err := range h.mirrorErrors {
-		id := d.config.Mirrors[i].Verifier.ID().String()
+		id := d.config.Mirrors[i].getID()
 		if (isAwaited(err) || err != nil && needsAnother) && !slices.Contains(h.waiver.MirrorIDs, id) || err != nil && !hasQuorum {
 			nodes = append(nodes, fmt.Sprintf("mirror %s (%v)", id, err))
 		}

@@ -2936,13 +2936,14 @@ func (z HeadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HistoryStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendUint64(o, z.CertifiedSize)
 	o = msgp.AppendString(o, z.HaltReason)
 	o = msgp.AppendString(o, z.WaitReason)
+	o = msgp.AppendUint16(o, z.ReopenableLog)
 	return
 }
 
@@ -2995,6 +2996,14 @@ func (z *HistoryStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReopenableLog, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReopenableLog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3009,7 +3018,7 @@ func (z *HistoryStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HistoryStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.WaitReason)
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.WaitReason) + msgp.Uint16Size
 	return
 }
 
@@ -5140,8 +5149,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -5230,6 +5239,7 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RestoreID)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.IsFirst)
+	o = msgp.AppendString(o, z.AcceptedHalt)
 	return
 }
 
@@ -5512,6 +5522,14 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptedHalt, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedHalt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5567,7 +5585,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Pruned.Reply.Msgsize() + z.Pruned.Published.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.AcceptedHalt)
 	return
 }
 

@@ -70,6 +70,8 @@ type HistoryStatus struct {
 	Size, CertifiedSize uint64
 	// At most one of HaltReason and WaitReason is not empty. Without both, the history is checked.
 	HaltReason, WaitReason string
+	// ReopenableLog is not 0 if the halt is for a claim about a closed log. A recovery that accepts the claim starts with this log.
+	ReopenableLog uint16
 }
 
 // Progress is the committed state of the current log.
@@ -125,6 +127,8 @@ type RestoreStep struct {
 	RestoreID uint64
 	LogNumber uint16
 	IsFirst   bool
+	// AcceptedHalt, if it is the reason of the halt, opens HistoryStatus.ReopenableLog again. The step then does nothing else.
+	AcceptedHalt string
 }
 
 // PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.

@@ -1,6 +1,7 @@
 package sequenceradmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,6 +140,7 @@ func (s *Service) PlanRecovery(ctx context.Context, request *sequencerapi.Recove
 	if request.DismissClaim {
 		return planDismissal(status, request)
 	}
+	status.LogNumber = cmp.Or(status.ReopenableLog, status.LogNumber)
 	surveyed, err := s.surveySources(ctx, selected, status.LogNumber)
 	if err != nil {
 		return nil, err
@@ -216,6 +218,10 @@ func (s *Service) Recover(ctx context.Context, request *sequencerapi.RecoveryReq
 				return nil, err
 			}
 			results = append(results, "The claim is dismissed.")
+		case status.ReopenableLog != 0:
+			if _, err := sequencerapi.Restore.Call(s.Sequencer, &sequencerapi.RestoreStep{AcceptedHalt: status.HaltReason}, callTimeout); err != nil {
+				return nil, err
+			}
 		case status.HaltReason != "":
 			result, err := s.closeHaltedLog(ctx, selected, status)
 			if errors.Is(err, errSuperseded) {

@@ -204,6 +204,8 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return m.applyNextLog(c.NextLog, c.Time)
 	case c.Restore != nil:
 		return restorer{m}.applyRestore(batch, c.Restore, c.Time)
+	case c.Reopening != nil && c.Reopening.AcceptedHalt == m.HaltReason:
+		return m.applyReopening(batch, c.Reopening)
 	case m.HaltReason != "":
 		return m.rejectHalted(), nil
 	case c.Run != nil:
@@ -245,9 +247,12 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 	case len(c.RepeatedEvents) > 0:
 		return revoker{m}.applyRepeatedEvents(batch, c.RepeatedEvents, c.Time)
 	case c.Reopening != nil:
-		return m.applyReopening(batch, c.Reopening)
+		return newRejection(rpc.ErrRejected, "the halt has ended: %s", c.Reopening.AcceptedHalt), nil
 	case c.CheckedHistoryID != 0:
-		m.CheckedHistoryID = c.CheckedHistoryID
+		m.CheckedHistoryID, m.CheckedEnd = c.CheckedHistoryID, c.CheckedEnd
+		return nil, nil
+	case c.Refutation != nil:
+		m.applyRefutation(c.Refutation)
 		return nil, nil
 	case c.HaltReason != "":
 		m.HaltReason, m.CheckedHistoryID = c.HaltReason, 0

@@ -143,8 +143,8 @@ func (z *Certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -274,15 +274,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Reopening == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint16(o, z.Reopening.LogNumber)
-		o, err = z.Reopening.EventEnd.MarshalMsg(o)
+		o, err = z.Reopening.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Reopening", "EventEnd")
+			err = msgp.WrapError(err, "Reopening")
 			return
 		}
-		o = msgp.AppendString(o, z.Reopening.HaltReason)
 	}
 	o = msgp.AppendUint64(o, uint64(z.RevocationLimit))
 	o = msgp.AppendDuration(o, z.RunningTime)
@@ -339,6 +335,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OutboxDeletion")
 			return
 		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.CheckedEnd))
+	if z.Refutation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Refutation.MirrorID)
+		o = msgp.AppendBool(o, z.Refutation.IsRefuted)
 	}
 	return
 }
@@ -683,57 +688,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Reopening == nil {
 				z.Reopening = new(Reopening)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Reopening.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reopening")
 				return
-			}
-			for zb0003 > 0 {
-				z.Reopening.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Reopening", "LogNumber")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Reopening.EventEnd.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Reopening", "EventEnd")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Reopening.HaltReason, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Reopening", "HaltReason")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevocationLimit")
 				return
 			}
-			z.RevocationLimit = mtc.Serial(zb0004)
+			z.RevocationLimit = mtc.Serial(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -754,16 +725,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RepeatedEvents")
 			return
 		}
-		if cap(z.RepeatedEvents) >= int(zb0005) {
-			z.RepeatedEvents = (z.RepeatedEvents)[:zb0005]
+		if cap(z.RepeatedEvents) >= int(zb0004) {
+			z.RepeatedEvents = (z.RepeatedEvents)[:zb0004]
 		} else {
-			z.RepeatedEvents = make([]sequencerapi.Event, zb0005)
+			z.RepeatedEvents = make([]sequencerapi.Event, zb0004)
 		}
 		for za0001 := range z.RepeatedEvents {
 			bts, err = z.RepeatedEvents[za0001].UnmarshalMsg(bts)
@@ -794,16 +765,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RevokedSets")
 			return
 		}
-		if cap(z.RevokedSets) >= int(zb0006) {
-			z.RevokedSets = (z.RevokedSets)[:zb0006]
+		if cap(z.RevokedSets) >= int(zb0005) {
+			z.RevokedSets = (z.RevokedSets)[:zb0005]
 		} else {
-			z.RevokedSets = make([]sequencerapi.RevokedSet, zb0006)
+			z.RevokedSets = make([]sequencerapi.RevokedSet, zb0005)
 		}
 		for za0002 := range z.RevokedSets {
 			bts, err = z.RevokedSets[za0002].UnmarshalMsg(bts)
@@ -875,6 +846,63 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "OutboxDeletion")
 				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedEnd")
+				return
+			}
+			z.CheckedEnd = mtc.Serial(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Refutation = nil
+		} else {
+			if z.Refutation == nil {
+				z.Refutation = new(Refutation)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refutation")
+				return
+			}
+			for zb0007 > 0 {
+				z.Refutation.MirrorID, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refutation", "MirrorID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Refutation.IsRefuted, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refutation", "IsRefuted")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -966,7 +994,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Reopening == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint16Size + z.Reopening.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.Reopening.HaltReason)
+		s += z.Reopening.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.RepeatedEvents {
@@ -996,6 +1024,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.OutboxDeletion.Msgsize()
+	}
+	s += msgp.Uint64Size
+	if z.Refutation == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Refutation.MirrorID) + msgp.BoolSize
 	}
 	return
 }
@@ -1360,10 +1394,63 @@ func (z RecordedInterval) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Refutation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.MirrorID)
+	o = msgp.AppendBool(o, z.IsRefuted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MirrorID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MirrorID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRefuted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRefuted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Refutation) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.MirrorID) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Reopening) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o, err = z.EventEnd.MarshalMsg(o)
 	if err != nil {
@@ -1371,6 +1458,7 @@ func (z *Reopening) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.HaltReason)
+	o = msgp.AppendString(o, z.AcceptedHalt)
 	return
 }
 
@@ -1407,6 +1495,14 @@ func (z *Reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptedHalt, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedHalt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1421,7 +1517,7 @@ func (z *Reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reopening) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason)
+	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.AcceptedHalt)
 	return
 }
 
@@ -1652,8 +1748,8 @@ func (z stream) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1694,6 +1790,11 @@ func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
 	o = msgp.AppendUint64(o, z.RestoreID)
 	o = msgp.AppendInt64(o, z.LostNotBefore)
+	o = msgp.AppendUint64(o, uint64(z.CheckedEnd))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RefutedMirrorIDs)))
+	for za0002 := range z.RefutedMirrorIDs {
+		o = msgp.AppendString(o, z.RefutedMirrorIDs[za0002])
+	}
 	return
 }
 
@@ -1897,6 +1998,39 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedEnd")
+				return
+			}
+			z.CheckedEnd = mtc.Serial(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefutedMirrorIDs")
+			return
+		}
+		if cap(z.RefutedMirrorIDs) >= int(zb0007) {
+			z.RefutedMirrorIDs = (z.RefutedMirrorIDs)[:zb0007]
+		} else {
+			z.RefutedMirrorIDs = make([]string, zb0007)
+		}
+		for za0002 := range z.RefutedMirrorIDs {
+			z.RefutedMirrorIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefutedMirrorIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1915,6 +2049,9 @@ func (z *summary) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.RefutedMirrorIDs {
+		s += msgp.StringPrefixSize + len(z.RefutedMirrorIDs[za0002])
+	}
 	return
 }
