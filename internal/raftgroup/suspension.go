@@ -36,6 +36,11 @@ func (p *replayer) isBeyondHead(run *replayRun, index uint64) bool {
 	return index > run.head.Last.Index && !run.head.IsCorrupt && !p.session.restart.overridden
 }
 
+// IsArchiveSuspended reports whether the group has an archive, and applies entries without waiting for it.
+func (r *Replica) IsArchiveSuspended() bool {
+	return r.config.Archive != nil && r.session != nil && !r.session.applied.Archive.IsActive
+}
+
 // writerFence decides whether a leader may reveal entries that the archive has not stored. The archive is what separates two
 // copies of a group, so the leader must first compare the head with its log after any sign of another writer.
 type writerFence struct {

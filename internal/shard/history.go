@@ -109,12 +109,14 @@ func (h *historyChecker) findUnknownLostLog(positions *loggedPositions) uint16 {
 }
 
 func (h *historyChecker) describeStreamLoss(own state.Stream, logged *sequencerapi.ShardPosition) string {
-	switch accounts := logged.Accounts; {
+	switch accounts, unarchived := logged.Accounts, logged.Unarchived; {
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
 	case logged.LastRestriction > h.state.GetRestrictionLimit():
 		return "the sequencer has key changes, deactivations, suspensions or rules of this shard that its replicas are missing"
+	case unarchived.Epoch > own.Epoch || unarchived.Epoch == own.Epoch && h.replica.IsMissingEntry(unarchived.Term, unarchived.Index):
+		return fmt.Sprintf("this shard has applied entry %d of term %d while its WAL archive was suspended, and its replicas are missing it", unarchived.Index, unarchived.Term)
 	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && h.isMissingCopy(accounts):
 		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas are missing", accounts.Index, accounts.Term)
 	}

@@ -52,6 +52,7 @@ func startLeader(s *Shard) *leader {
 	l.after(0, l.copier.resume)
 	l.after(0, l.compareEarlierRecords)
 	l.after(0, l.recordCheckedEnd)
+	l.after(suspensionPollInterval, func() { l.recordUnarchivedPosition(0) })
 	l.after(lostLogInterval, func() { l.pollLostLog(0) })
 	return l
 }

@@ -5811,8 +5811,8 @@ func (z *Restriction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestrictionBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint16(o, z.Shard)
 	o = msgp.AppendUint64(o, z.After)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
@@ -5823,6 +5823,11 @@ func (z *RestrictionBatch) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Records[za0001].Value)
 		o = msgp.AppendUint64(o, z.Records[za0001].Number)
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Unarchived.Epoch)
+	o = msgp.AppendUint64(o, z.Unarchived.Term)
+	o = msgp.AppendUint64(o, z.Unarchived.Index)
 	return
 }
 
@@ -5906,6 +5911,48 @@ func (z *RestrictionBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unarchived")
+			return
+		}
+		for zb0004 > 0 {
+			z.Unarchived.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Epoch")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Unarchived.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Term")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Unarchived.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Index")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5924,15 +5971,21 @@ func (z *RestrictionBatch) Msgsize() (s int) {
 	for za0001 := range z.Records {
 		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value) + msgp.Uint64Size
 	}
+	s += 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RestrictionCursor) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RestrictionCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Number)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Unarchived.Epoch)
+	o = msgp.AppendUint64(o, z.Unarchived.Term)
+	o = msgp.AppendUint64(o, z.Unarchived.Index)
 	return
 }
 
@@ -5953,6 +6006,48 @@ func (z *RestrictionCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unarchived")
+			return
+		}
+		for zb0002 > 0 {
+			z.Unarchived.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Unarchived.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Unarchived.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5966,8 +6061,8 @@ func (z *RestrictionCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RestrictionCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+func (z *RestrictionCursor) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -7450,8 +7545,8 @@ func (z *SetBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.NextSequence)
 	// array header, size 3
@@ -7461,6 +7556,11 @@ func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Accounts.Index)
 	o = msgp.AppendUint16(o, z.LostLogNumber)
 	o = msgp.AppendUint64(o, z.LastRestriction)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Unarchived.Epoch)
+	o = msgp.AppendUint64(o, z.Unarchived.Term)
+	o = msgp.AppendUint64(o, z.Unarchived.Index)
 	return
 }
 
@@ -7547,6 +7647,48 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unarchived")
+			return
+		}
+		for zb0003 > 0 {
+			z.Unarchived.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Epoch")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Unarchived.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Term")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Unarchived.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unarchived", "Index")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7561,7 +7703,7 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardPosition) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -24,4 +24,6 @@ type ShardPosition struct {
 	LostLogNumber uint16
 	// LastRestriction is the shard's RestrictionCursor.Number.
 	LastRestriction uint64
+	// Unarchived is the shard's RestrictionCursor.Unarchived.
+	Unarchived CopyPosition
 }

@@ -26,10 +26,15 @@ type RestrictionBatch struct {
 	Shard   uint16
 	After   uint64
 	Records []Restriction
+	// Unarchived, unless it is zero, is an entry that the shard has applied while its WAL archive was suspended.
+	Unarchived CopyPosition
 }
 
-// RestrictionCursor is the number of the last stored restriction of a shard, or 0.
-type RestrictionCursor struct{ Number uint64 }
+// RestrictionCursor has the number of the last stored restriction of a shard, or 0, and its latest RestrictionBatch.Unarchived.
+type RestrictionCursor struct {
+	Number     uint64
+	Unarchived CopyPosition
+}
 
 // RestrictionsRequest asks for the restrictions from StartKey on whose number exceeds After.
 type RestrictionsRequest struct {

@@ -125,7 +125,7 @@ func (v *View) ReadShardPosition(database pebble.Reader, shard uint16) (*sequenc
 	if err != nil {
 		return nil, err
 	}
-	position := &sequencerapi.ShardPosition{Accounts: *accounts, LastRestriction: restrictions.Number}
+	position := &sequencerapi.ShardPosition{Accounts: *accounts, LastRestriction: restrictions.Number, Unarchived: restrictions.Unarchived}
 	for i := range v.machine.Logs {
 		if int(shard) < v.machine.Logs[i].ShardCount {
 			position.LostLogNumber = uint16(i + 1)

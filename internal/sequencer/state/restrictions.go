@@ -17,6 +17,9 @@ func applyRestrictions(batch *pebble.Batch, added *sequencerapi.RestrictionBatch
 	if err != nil || cursor.Number < added.After {
 		return cursor, err
 	}
+	if added.Unarchived.IsAfter(cursor.Unarchived) {
+		cursor.Unarchived = added.Unarchived
+	}
 	for _, record := range added.Records {
 		if record.Number <= cursor.Number {
 			continue

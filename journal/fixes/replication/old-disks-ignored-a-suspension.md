@@ -7,4 +7,9 @@ It replayed the archive up to the suspended head, and served the account.
 
 **Fix.** No replica replays up to a suspended head without an override, so a leader that is missing that head serves nothing.
 
-**Test.** `TestOldDisksWaitForOverrideAfterARecordedSuspension`.
+A store that fails at once records nothing, so a suspended shard also sends its position to the sequencers, and its history check compares that.
+Waiting for that record before the first acknowledgment was rejected: the shard would then stop whenever the archive and the sequencer fail together.
+
+**Cost.** One command of the sequencer every 2 s for each suspended shard. A loss before the first record, or while the sequencer is unreachable, stays unnoticed.
+
+**Tests.** `TestOldDisksWaitForOverrideAfterARecordedSuspension`, `TestShardNoticesALossDuringAnUnrecordedSuspension`.
