@@ -68,6 +68,14 @@ func (t *logTail) findTerm(index uint64) uint64 {
 	return term
 }
 
+// contradictsCommit reports whether m follows another entry than a committed one of this log. The terms of two copies of a group
+// can interleave, so that no lineage shows it. Raft would reject that probe without end.
+func (t *logTail) contradictsCommit(m *raftpb.Message) bool {
+	s := t.session
+	return m.GetType() == raftpb.MsgApp && s.config.Archive != nil && m.GetIndex() > s.applied.Position.Index &&
+		m.GetIndex() <= s.getCommitIndex() && t.findTerm(m.GetIndex()) != m.GetLogTerm()
+}
+
 // admitLineage keeps the replica from voting for, or acknowledging, a log that is missing entries which it has committed.
 // Raft assumes that there is no such log, and acknowledges its commit index without comparing terms.
 func (t *logTail) admitLineage(m *raftpb.Message, sender *envelope) bool {
@@ -88,6 +96,10 @@ func (t *logTail) admitLineage(m *raftpb.Message, sender *envelope) bool {
 		}
 	default:
 		return true
+	}
+	if !isExcluded && t.contradictsCommit(m) {
+		s.replay.requestReplay(fmt.Sprintf("the leader has another entry at the committed index %d", m.GetIndex()))
+		return false
 	}
 	if isExcluded || !excludesPosition(senderLineage, t.last) {
 		return !isExcluded
