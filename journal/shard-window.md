@@ -26,8 +26,11 @@ loses none, and rejects sooner.
 A fixed target would starve a shard whose calls take over 400 ms without any queue, such as one with only slow disks. The lowest recent latency is the usual baseline, but it creeps up in a lasting overload. So the baseline rises only when the
 window is at its minimum, and decays while orders are rejected.
 
+My first version shrank whenever calls were slow. An independent test (model-labelled) then got 579 of 2,368 orders rejected at 60/s, with disks that took 330 ms. A window that delays no call sees a shard that completes all
+it is offered, so it now keeps its size.
+
 ## Costs
-- After all replicas of a shard become that slow, the window shrinks for about 15 s and regrows for 7, and rejects orders meanwhile. In the model with 800 ms it then limits nothing.
+- If all replicas of a shard become that slow while a frontend has over 64 new orders in progress there, the window shrinks for about 15 s and regrows for 7, and rejects orders meanwhile. In the model with 800 ms it then limits nothing.
 - An order that waits for the window during an outage is rejected after 4.5 s, instead of 5.5 s.
 - A slow sequencer or mirror quorum does not show in these calls. It is limited only by the backlog's age of 75 s.
 - The window keeps an overloaded shard at 400 ms per call, which makes a client that validates 10 names in turn late.

@@ -344,6 +344,17 @@ func TestCreditOfAnOrderIsBoundedAndNeedsNoSharedState(t *testing.T) {
 	}
 }
 
+func TestRateCeilingDelaysOnlyRequests(t *testing.T) {
+	controller, now := NewController(1), time.Now()
+	controller.ceiling.overloadedCount = sustainedSampleCount
+	if result := controller.Submit(&Work{Kind: Request, Cost: time.Millisecond}, ignoringWaiter{}, now); result != Queued {
+		t.Errorf("a request has the result %v, expected it to wait for the ceiling", result)
+	}
+	if result := controller.Submit(&Work{Kind: Handshake, Cost: time.Millisecond}, ignoringWaiter{}, now); result != Admitted || controller.EstimateCPUDelay() > 0 {
+		t.Errorf("a handshake has the result %v at a CPU delay of %v, expected its admission and none", result, controller.EstimateCPUDelay())
+	}
+}
+
 func TestRunAdmitsWaitersAndRejectsThemAtItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -58,7 +58,8 @@ type windowRound struct {
 	startTime                    time.Time
 	totalLatency                 time.Duration
 	sampleCount, peakActiveCount int
-	hasFailure                   bool
+	// hasWaiter means that the window has delayed a call.
+	hasFailure, hasWaiter bool
 }
 
 // NewWindow returns a window without calls.
@@ -72,6 +73,7 @@ func (w *Window) Acquire(client Client, cost int64, timeout time.Duration) bool 
 		w.mutex.Unlock()
 		return true
 	}
+	w.round.hasWaiter = true
 	waiter, now := make(channelWaiter, 1), time.Now()
 	capacity, rejectedCount := int64(windowQueueLength), w.queue.rejectedCount
 	if w.isOverloaded(now) {
@@ -161,12 +163,15 @@ func (w *Window) finishRound(now time.Time) (isReduced bool) {
 	delay := min(max(mean-w.baseline, targetQueueDelay/maxDelayRatio), targetQueueDelay*maxDelayRatio)
 	factor := math.Pow(float64(targetQueueDelay)/float64(delay), min(now.Sub(w.round.startTime).Seconds()/adjustmentTime.Seconds(), 0.5))
 	peak := float64(w.round.peakActiveCount)
-	if isReduced = factor < 1; isReduced {
+	switch demand := max(2*peak, initialWindowSize); {
+	case factor >= 1: // The added term lets a small window return quickly after an outage.
+		w.size = min(w.size*factor+1-float64(delay)/float64(targetQueueDelay), max(w.size, demand))
+	case w.round.hasWaiter || w.round.hasFailure:
 		w.size = max(min(w.size, 2*peak)*factor, minWindowSize)
-		w.reductionTime = now
-	} else { // The added term lets a small window return quickly after an outage.
-		w.size = min(w.size*factor+1-float64(delay)/float64(targetQueueDelay), max(w.size, 2*peak, initialWindowSize))
+		w.reductionTime, isReduced = now, true
+	default: // The backend completes all that is offered, so it is slow but not overloaded. An overload would soon fill this size.
+		w.size = min(w.size, demand)
 	}
-	w.round = windowRound{startTime: now, peakActiveCount: w.activeCount}
+	w.round = windowRound{startTime: now, peakActiveCount: w.activeCount, hasWaiter: w.queue.Len() > 0}
 	return isReduced
 }

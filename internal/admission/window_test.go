@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 const (
@@ -122,6 +124,32 @@ func TestWindowRecoversFromAStall(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWindowRejectsNothingAtOrdinaryLoadWhenTheBackendBecomesSlow(t *testing.T) {
+	runWithBackend(t, "800 ms", func(t *testing.T, backend *modelBackend, orders *sync.WaitGroup) {
+		backend.offerOrders(orders, Client{}, 50, 5*time.Second)
+		backend.change(0, 800*time.Millisecond)
+		counts := backend.offerOrders(orders, Client{}, 50, 60*time.Second)
+		orders.Wait()
+		if counts.onTime != counts.offered {
+			t.Errorf("the orders had %+v, expected all on time", *counts)
+		}
+	})
+}
+
+func TestKnownIssueWindowRejectsOrdersWhileItAdaptsToASlowBackend(t *testing.T) {
+	runWithBackend(t, "800 ms", func(t *testing.T, backend *modelBackend, orders *sync.WaitGroup) {
+		backend.offerOrders(orders, Client{}, backendCapacity/2, 5*time.Second)
+		backend.change(0, 800*time.Millisecond)
+		counts := backend.offerOrders(orders, Client{}, backendCapacity/2, 30*time.Second)
+		orders.Wait()
+		var violation error
+		if counts.rejected > 0 {
+			violation = fmt.Errorf("%d of 3000 orders were rejected below the capacity", counts.rejected)
+		}
+		testutil.ExpectFailure(t, violation, `(\d+) of 3000 orders were rejected below the capacity`, testutil.Severity{Min: 1000, Max: 1600})
+	})
 }
 
 func TestWindowDoesNotLimitABackendThatIsSlowWithoutAQueue(t *testing.T) {

@@ -39,8 +39,8 @@ type Connection struct {
 	requestCount atomic.Int32
 	idleStart    atomic.Int64 // from readClock; see DeferEviction
 	// Only the reading goroutine uses these; see TLSConnection.
-	isReadingTLS bool
-	tlsInputSize int
+	isReadingTLS                      bool
+	tlsInputSize, chargedTLSInputSize int
 
 	mutex        sync.Mutex                      // acquired before that of a pool
 	tier         atomic.Pointer[tier]            // nil once the connection is closed; written with mutex

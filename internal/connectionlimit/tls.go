@@ -2,17 +2,14 @@ package connectionlimit
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 )
 
 // maxTLSInputSize exceeds the largest TLS record (RFC 5246, Section 6.2.3).
 const maxTLSInputSize = 5 + 1<<14 + 2048
 
-var errLongTLSMessage = errors.New("the client has sent a TLS message of over one record after the handshake")
-
-// TLSConnection is a server's TLS connection on a Connection, whose reads buffer at most one record. crypto/tls by itself collects
-// up to 256 KiB of a handshake message also after the handshake, when a client has no use for any that long.
+// TLSConnection is a server's TLS connection on a Connection, which is charged for reads that span more than one record. crypto/tls
+// collects up to 256 KiB of a handshake message also after the handshake, in a buffer that never shrinks.
 type TLSConnection struct {
 	*tls.Conn
 	source *Connection
@@ -29,10 +26,13 @@ func (c *TLSConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-// Read fails if the current Read of a TLSConnection has received a whole record, and still needs more.
+// Read charges the connection if the current Read of a TLSConnection has received a whole record, and still needs more.
 func (c *Connection) Read(buffer []byte) (int, error) {
-	if c.isReadingTLS && c.tlsInputSize > maxTLSInputSize {
-		return 0, errLongTLSMessage
+	if growth := c.tlsInputSize - c.chargedTLSInputSize; c.isReadingTLS && c.tlsInputSize > maxTLSInputSize && growth > 0 {
+		c.chargedTLSInputSize = c.tlsInputSize
+		if err := c.AddMemory(2 * growth); err != nil {
+			return 0, err
+		}
 	}
 	count, err := c.Conn.Read(buffer)
 	c.tlsInputSize += count

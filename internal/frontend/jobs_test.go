@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -97,20 +98,25 @@ func TestSlowChallengeIsProcessingIfItsShardFailsAtTheEndOfTheLongPoll(t *testin
 // hangingCAAValidator blocks in CAA checks until release is closed.
 type hangingCAAValidator struct {
 	acceptingValidator
-	startedCount *atomic.Int64
-	release      chan struct{}
+	startedCount, canceledCount *atomic.Int64
+	release                     chan struct{}
 }
 
-func (v hangingCAAValidator) CheckCAA(context.Context, string, []validation.CAAName) ([]byte, *acme.Problem) {
+func (v hangingCAAValidator) CheckCAA(ctx context.Context, _ string, _ []validation.CAAName) ([]byte, *acme.Problem) {
 	v.startedCount.Add(1)
-	<-v.release
+	select {
+	case <-v.release:
+	case <-ctx.Done():
+		v.canceledCount.Add(1)
+		<-v.release
+	}
 	return nil, nil
 }
 
 func TestCAAChecksTakeSlotsForTheirLookups(t *testing.T) {
 	const orderCount, slotCount = 20, 256
 	node, _ := startConfiguredNodes(t, 1, func(config *Config, _ []rpc.Caller) { config.MaxJobCount = slotCount })
-	owner, validator := node.registerAccount(generateKey()), hangingCAAValidator{startedCount: new(atomic.Int64), release: make(chan struct{})}
+	owner, validator := node.registerAccount(generateKey()), hangingCAAValidator{startedCount: new(atomic.Int64), canceledCount: new(atomic.Int64), release: make(chan struct{})}
 	checkProblem(t, node.postOrder(owner, newOrderRequest(strings.Repeat("a.", 20)+"test")), acme.RejectedIdentifier)
 	var names []string
 	for index := range 12 {
@@ -132,5 +138,11 @@ func TestCAAChecksTakeSlotsForTheirLookups(t *testing.T) {
 	if count := validator.startedCount.Load(); count == 0 || count > slotCount/16 {
 		t.Errorf("%d checks of 240 labels each run at once in %d slots, expected 1 to %d", count, slotCount, slotCount/16)
 	}
-	close(validator.release)
+	defer close(validator.release)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if validator.canceledCount.Load() == 0 {
+			return errors.New("slow checks keep all slots of the account")
+		}
+		return nil
+	})
 }

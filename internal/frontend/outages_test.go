@@ -319,6 +319,16 @@ func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 	node.obtain(owner, node.findName("fast", 0))
 	close(slowShard.released)
 	requests.Wait()
+	close(results)
+	storedCount := 0
+	for err := range results {
+		if err == nil {
+			storedCount++
+		}
+	}
+	if storedCount == 0 {
+		t.Error("none of the admitted orders was stored after the shard had resumed")
+	}
 	node.obtain(owner, node.findName("later", 1))
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/shard/state"
@@ -11,6 +13,43 @@ import (
 type entryBlocklist struct {
 	ruleVersion uint64
 	blocklist   *profile.Blocklist // nil if no rule blocks anything
+}
+
+const (
+	// A probe confirms the shard's rules for ruleConfirmationLifetime. Each frontend sends four a second.
+	ruleConfirmationLifetime = time.Second
+	// The frontend's own check covers an entry for minUncheckedAge, because a change of the rules takes that long to return.
+	minUncheckedAge = shardapi.WithholdTime
+	// maxRuleWait keeps the backlog moving without a frontend, when no rule can change either.
+	maxRuleWait = 3 * time.Second
+)
+
+// ruleProbes contains what the probes of frontends have said about the rules.
+type ruleProbes struct {
+	highestVersion uint64
+	lastTime       time.Duration // monotonic; 0 before the first
+}
+
+func (p *ruleProbes) recordProbe(version uint64, now time.Duration) {
+	p.highestVersion, p.lastTime = max(p.highestVersion, version), now
+}
+
+// mustWaitForRules reports whether a run from first may contain an entry that was blocked while this shard was down or cut off.
+func (s *submitter) mustWaitForRules(first shardapi.Position) bool {
+	now, probes := s.loop.Monotonic(), s.ruleProbes
+	if probes.lastTime != 0 && now-probes.lastTime < ruleConfirmationLifetime && probes.highestVersion <= s.state.GetMetadata().RuleVersion {
+		s.ruleWaitEnd = 0
+		return false
+	}
+	if s.ruleWaitEnd != 0 {
+		return now < s.ruleWaitEnd
+	}
+	issuance, _ := state.GetIssuance(s.replica.BufferedState(), first) // fillRun reports a failed read.
+	if issuance == nil || s.loop.Now().Sub(time.Unix(issuance.CAATime+1, 0)) < minUncheckedAge {
+		return false
+	}
+	s.ruleWaitEnd = now + maxRuleWait
+	return true
 }
 
 // updateBlocklist follows the rules that the shard has stored.

@@ -117,6 +117,7 @@ func (a *accountHandlers) respondWithAccount(request *shardapi.AccountRequest, r
 	s := a.shard
 	id, result := request.ID, &shardapi.AccountReply{RuleVersion: s.state.GetMetadata().RuleVersion}
 	if request.WithDiversions {
+		s.ruleProbes.recordProbe(request.RuleVersion, s.loop.Monotonic())
 		result.Diversions = s.state.ListDiversions()
 		result.Backlogs = s.leader.describeBacklogs()
 		result.HasOrdersPlacedByAccount = s.state.HasOrdersPlacedByAccount()

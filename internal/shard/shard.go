@@ -38,10 +38,11 @@ type Shard struct {
 	buffer  *writebuffer.Buffer // of the loaded state
 	leader  *leader             // nil unless this replica leads
 
-	history  historyChecker
-	reads    readScheduler
-	accounts accountHandlers
-	audit    auditHandlers
+	history    historyChecker
+	reads      readScheduler
+	accounts   accountHandlers
+	audit      auditHandlers
+	ruleProbes ruleProbes
 
 	// isBacklogStalled is set while a sequencer accepts runs after submitter.outcomeDeadline.
 	isBacklogStalled atomic.Bool

@@ -31,9 +31,11 @@ const (
 // may start again from the certified position at any time (I5).
 type submitter struct {
 	*leader
-	caIndex              int
-	age                  backlogAge
-	blocked              entryBlocklist
+	caIndex int
+	age     backlogAge
+	blocked entryBlocklist
+	// ruleWaitEnd is the monotonic time until which old entries wait for a probe, or 0; see mustWaitForRules.
+	ruleWaitEnd          time.Duration
 	submitting, awaiting bool
 	// next is the first entry that the sequencer is not known to have, if hasNext is set.
 	next    shardapi.Position
@@ -90,6 +92,14 @@ func (s *submitter) submitRun() {
 		run.FirstSequence = s.next.Sequence
 	}
 	if run.FirstSequence >= backlog.Next {
+		return
+	}
+	if s.mustWaitForRules(shardapi.Position{Epoch: run.Epoch, Sequence: run.FirstSequence}) {
+		s.submitting = true
+		s.after(runInterval, func() {
+			s.submitting = false
+			s.submitRun()
+		})
 		return
 	}
 	isFull, err := s.fillRun(run, backlog.Next)

@@ -171,6 +171,7 @@ func TestNullEntryHasNoIssuanceRecord(t *testing.T) {
 	f.finalize(f.createReadyOrder("late.test"), "key")
 	f.environment.SkipTime(9 * time.Hour)
 	f.finalize(f.createReadyOrder("timely.test"), "key")
+	call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true}) // A frontend's probe confirms the rules.
 	f.stalled = false
 	f.environment.Run(2 * time.Second)
 	for sequence, isExpected := range []bool{false, true} {

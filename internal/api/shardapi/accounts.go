@@ -54,6 +54,8 @@ type AccountRequest struct {
 	ID AccountID
 	// WithDiversions is set in a frontend's periodic probe.
 	WithDiversions bool
+	// RuleVersion is, in a probe, that of the frontend's rules.
+	RuleVersion uint64
 }
 
 // AccountReply contains the current state of an account, or nil if it does not exist.

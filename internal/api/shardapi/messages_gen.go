@@ -429,10 +429,11 @@ func (z *AccountReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBool(o, z.WithDiversions)
+	o = msgp.AppendUint64(o, z.RuleVersion)
 	return
 }
 
@@ -461,6 +462,14 @@ func (z *AccountRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RuleVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RuleVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -475,7 +484,7 @@ func (z *AccountRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

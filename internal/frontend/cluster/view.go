@@ -175,6 +175,7 @@ func (v *View) update(change func(configured *Snapshot, list *shardapi.RuleList)
 	v.Limiter.Reload(active.Quota)
 	v.snapshot.Store(&active)
 	rules.version.Store(list.Version)
+	v.router.RuleVersion.Store(list.Version)
 	return nil
 }
 

@@ -51,10 +51,10 @@ func newRecordSealer(suite uint16, keyLog []byte) func(contentType byte, content
 	}
 }
 
-func TestLongTLSMessageAfterTheHandshakeEndsTheConnection(t *testing.T) {
+func TestLongTLSMessageAfterTheHandshakeCountsAgainstTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const typeHandshake, typeApplicationData, typeCertificate = 22, 23, 11
-	server, keyLog := startServer(t, 10, echoRequest), new(bytes.Buffer)
+	server, keyLog := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 10, MaxBufferedBytes: 128 << 10}), new(bytes.Buffer)
 	config := server.clientTLS.Clone()
 	config.NextProtos, config.KeyLogWriter = []string{"h2"}, keyLog
 	conn := testutil.Must(tls.Dial("tcp", server.address, config))
@@ -72,7 +72,7 @@ func TestLongTLSMessageAfterTheHandshakeEndsTheConnection(t *testing.T) {
 	}
 	_, _ = conn.NetConn().Write(records) // The server may reset the connection first.
 	if !isClosedWithin(conn, clientTimeout) {
-		t.Error("the server keeps 200 KiB of an incomplete handshake message")
+		t.Error("the server keeps 200 KiB of an incomplete handshake message, beyond MaxBufferedBytes")
 	}
 }
 

@@ -118,13 +118,13 @@ func (s *jobSet) reportCheckTime(key jobKey, duration time.Duration) {
 	}
 }
 
-// acquireSlowSlot reports whether client has a slow slot for the job with key, which it then keeps until ctx ends.
-func (s *jobSet) acquireSlowSlot(ctx context.Context, key jobKey, client admission.Client) bool {
+// acquireSlowSlot reports whether client has slotCount slow slots for the job with key, which it then keeps until ctx ends.
+func (s *jobSet) acquireSlowSlot(ctx context.Context, key jobKey, slotCount int, client admission.Client) bool {
 	slots := s.slowValidationSlots
 	if key.isFinalization() {
 		slots = s.slowFinalizationSlots
 	}
-	slot, ok := slots.Acquire(client, 1)
+	slot, ok := slots.Acquire(client, int64(slotCount))
 	if ok {
 		context.AfterFunc(ctx, slot.Release)
 	}
@@ -171,6 +171,10 @@ func (s *jobSet) join(
 	return running
 }
 
+func (j job[Reply]) countSlots(jobs *jobSet) int {
+	return min(1+j.lookupCount/lookupsPerSlot, jobs.maxSlotsPerJob)
+}
+
 // start runs the job unless it is running, and returns a function that waits for its result.
 // When the long-poll time of ctx ends first, that function returns the stored state instead. For a resumed job
 // it returns errJobRunning, at the latest after resumedReadInterval.
@@ -181,8 +185,7 @@ func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply,
 	}
 	client := ctx.Work.Client
 	j.startedReply = new(atomic.Pointer[Reply]) // It stays nil if the job is that of an earlier request.
-	slotCount := min(1+j.lookupCount/lookupsPerSlot, jobs.maxSlotsPerJob)
-	running := jobs.join(j.key, j.lastFailure, slots, slotCount, client, func(slot admission.Slot) (any, error) { return j.run(jobs, slot, client) })
+	running := jobs.join(j.key, j.lastFailure, slots, j.countSlots(jobs), client, func(slot admission.Slot) (any, error) { return j.run(jobs, slot, client) })
 	if running == nil {
 		return func() (*Reply, error) { return j.deferToPoll(ctx) }
 	}
@@ -234,7 +237,7 @@ func (j job[Reply]) run(jobs *jobSet, slot admission.Slot, client admission.Clie
 	defer releaseSlot()
 	ctx, cancel := context.WithCancel(context.Background()) // The validator has its own timeouts.
 	defer cancel()
-	if j.isResumed && !jobs.acquireSlowSlot(ctx, j.key, client) {
+	if j.isResumed && !jobs.acquireSlowSlot(ctx, j.key, j.countSlots(jobs), client) {
 		return nil, newTooManyJobsProblem()
 	}
 	reservation, err := j.reserve(&call.Context{StartTime: time.Now()})
@@ -274,7 +277,7 @@ func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, j
 			return
 		}
 		time.AfterFunc(validation.SlowCheckAge-SlowCheckDelay, func() {
-			if ctx.Err() == nil && !jobs.acquireSlowSlot(ctx, j.key, client) {
+			if ctx.Err() == nil && !jobs.acquireSlowSlot(ctx, j.key, j.countSlots(jobs), client) {
 				cancel()
 			}
 		})

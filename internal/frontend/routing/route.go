@@ -33,8 +33,9 @@ const firstCAIndex = 1 << 15
 
 // Route is an rpc.Caller for one shard, or for the readers or the sequencer of one CA.
 type Route struct {
-	shard  uint16
-	direct atomic.Pointer[rpc.Caller]
+	shard       uint16
+	ruleVersion *atomic.Uint64 // Router.RuleVersion, in the route of a shard
+	direct      atomic.Pointer[rpc.Caller]
 	// failureTime is the start of the first probe that failed since the shard's last direct reply, or nil.
 	failureTime atomic.Pointer[time.Time]
 	// relay carries the requests, unless it is nil.
@@ -199,7 +200,7 @@ func (r *Route) isResponding(destination rpc.Caller) bool {
 		_, err = sequencerapi.LocateSerial.Call(destination, &sequencerapi.SerialRequest{}, probeTimeout)
 	default:
 		var reply *shardapi.AccountReply
-		if reply, err = shardapi.GetAccount.Call(destination, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout); err == nil {
+		if reply, err = shardapi.GetAccount.Call(destination, &shardapi.AccountRequest{WithDiversions: true, RuleVersion: r.ruleVersion.Load()}, probeTimeout); err == nil {
 			r.recordProbe(reply)
 		}
 	}

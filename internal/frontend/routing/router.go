@@ -52,7 +52,9 @@ func (t *table) findRoute(index uint16) *Route {
 
 // Router watches the routes of one frontend, and relays for the others. It is safe for concurrent use.
 type Router struct {
-	table atomic.Pointer[table]
+	// RuleVersion is that of the frontend's rules, which the probes tell the shards.
+	RuleVersion atomic.Uint64
+	table       atomic.Pointer[table]
 }
 
 // NewRouter returns a router that serves the other frontends on mux. It needs calls of Reload and Monitor.
@@ -79,7 +81,7 @@ func (r *Router) Reload(shards []rpc.Caller, cas []CA, otherFrontends []rpc.Call
 		next.cas[index].Sequencer.direct.Store(&ca.Sequencer)
 	}
 	for number, shard := range shards {
-		route := &Route{shard: uint16(number)}
+		route := &Route{shard: uint16(number), ruleVersion: &r.RuleVersion}
 		if number < len(previous.routes) {
 			route = previous.routes[number]
 		}

@@ -8,7 +8,10 @@ delivered. An operator who had searched the log for certificates to revoke had f
 **Fix.** Every shard stores the rules, and its leader checks each undecided entry when it builds a run. A blocked entry gets a deadline in the past, so the sequencer logs a null entry, and still recognizes one that it has logged already.
 Sending the rules to the sequencer instead would have made `block` need it, during the very outage that matters.
 
-**Costs and limits.** A command now exits with 1 while any shard that takes orders is down, not only one with accounts. While any block exists, a leader parses each entry once more. A run that was sent before the block is
-still logged. The blocklist files and suspensions do not apply to a backlog: the former are only on frontends, and the orders of a suspended account must continue after its resumption.
+An independent test (model-labelled) then showed that a shard which was down during the block submitted its backlog before a frontend had copied the rules to it. Each probe now carries the frontend's version of the rules, and entries
+that are older than a block's duration wait for up to 3 s until a probe has confirmed the shard's. A shard that no frontend reaches for longer still submits them.
 
-**Tests.** `TestBlockAppliesToTheBacklog`, `TestShardWithoutAccountsStoresTheRules`.
+**Costs and limits.** A command now exits with 1 while any shard that takes orders is down, not only one with accounts. While any block exists, a leader parses each entry once more. A run that was sent before the block is
+still logged, even if a paused sequencer reads it much later (`TestKnownIssueBlockMissesARunOnItsWayToTheSequencer`): its timeout counts from that read. The blocklist files and suspensions do not apply to a backlog: the former are only on frontends, and the orders of a suspended account must continue after its resumption.
+
+**Tests.** `TestBlockAppliesToTheBacklog`, `TestReturningShardWaitsForTheRulesThatItHasMissed`, `TestShardWithoutAccountsStoresTheRules`.

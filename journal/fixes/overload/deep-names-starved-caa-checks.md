@@ -7,4 +7,6 @@
 **Fix.** A name has at most 20 labels, twice what Let's Encrypt allows, and a check takes a further slot for each 16 labels. Slots alone would not do: one check cannot be divided, and a few of that size keep a resolver overloaded.
 The cost is that longer names are rejected.
 
+I first left a slow check at one slow slot. An independent test (model-labelled) showed that hanging checks then kept all slots of their account, which could place no order. Both kinds of slot now have the same weight.
+
 **Test.** `TestCAAChecksTakeSlotsForTheirLookups`.
