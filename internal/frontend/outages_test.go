@@ -245,6 +245,13 @@ func TestDeadShardOfACounterStopsNoOrderAndAllowsOneMoreBurst(t *testing.T) {
 	})
 	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
 	owner := node.registerAccount(node.generateKeyOnShard(0))
+	// A shard that has never responded may have a precedent of any name, which would select the separate allowance.
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if node.view.Load().Routes[1].MayHaveOrdersPlacedByAccount() {
+			return errors.New("the second shard has not responded to a probe")
+		}
+		return nil
+	})
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
 	// Half of the counters are on each shard.

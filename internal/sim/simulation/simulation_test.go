@@ -9,7 +9,7 @@ const testSeedCount = 60
 
 func TestSeeds(t *testing.T) {
 	expectedEvents := []string{
-		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
+		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync",
 		"handing over to the preferred replica", "failed entry", "null entry", "overlapping a round",
 	}
 	for _, kind := range listFaultKinds() {
@@ -20,7 +20,8 @@ func TestSeeds(t *testing.T) {
 
 // Each of these events occurs in a few percent of the seeds, and any change of the code shifts all schedules.
 func TestSeedsWithRareEvents(t *testing.T) {
-	checkSeeds(t, 1+testSeedCount, 400, "late entry", "replaced the damaged state database", "certifying earlier rounds with a later one")
+	checkSeeds(t, 1+testSeedCount, 400,
+		"late entry", "replaced the damaged state database", "certifying earlier rounds with a later one", "crashed after a signature")
 }
 
 func TestRecoverySeeds(t *testing.T) {
