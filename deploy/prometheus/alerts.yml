@@ -78,7 +78,7 @@ groups:
         # A failed scrape removes the series, so the groups are those of the last day, without those of retired CAs.
         expr: >-
           group by (group) (last_over_time(mtca_node_leader{group!=""}[1d])) unless max by (group) (mtca_node_leader) == 1
-          unless on (group) last_over_time(mtca_cluster_retired_group[1d])
+          unless on (group) last_over_time(mtca_cluster_retired_group[1d]) == 1
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The Raft group {{ $labels.group }} has no leader." }

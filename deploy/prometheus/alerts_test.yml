@@ -105,7 +105,8 @@ tests:
     input_series:
       - { series: 'mtca_node_leader{group="sequencer"}', values: 1x10 stale }
       - { series: 'mtca_node_leader{group="ca-2-sequencer"}', values: 1x60 stale }
-      - { series: 'mtca_cluster_retired_group{group="sequencer"}', values: _x9 1x50 stale }
+      - { series: 'mtca_cluster_retired_group{group="sequencer"}', values: 0x8 1x50 stale }
+      - { series: 'mtca_cluster_retired_group{group="ca-2-sequencer"}', values: 0x60 stale }
     promql_expr_test:
       - expr: count by (group) (ALERTS{alertname="GroupWithoutLeader", alertstate="firing"})
         eval_time: 3h

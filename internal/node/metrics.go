@@ -53,7 +53,7 @@ var (
 	canIssueMetric = prometheus.NewDesc("mtca_cluster_can_issue", "1 if the CA can issue, as this node sees it.", nil, nil)
 	healthyMetric  = prometheus.NewDesc("mtca_cluster_healthy", "1 if mtca status lists no problem.", nil, nil)
 	mismatchMetric = prometheus.NewDesc("mtca_cluster_configuration_mismatch", "1 if nodes run different configurations.", nil, nil)
-	retiredMetric  = prometheus.NewDesc("mtca_cluster_retired_group", "1 for the sequencer of each retired CA.", []string{"group"}, nil)
+	retiredMetric  = prometheus.NewDesc("mtca_cluster_retired_group", "1 if the group is the sequencer of a retired CA.", []string{"group"}, nil)
 )
 
 // healthCollector assesses the cluster at each scrape.
@@ -75,15 +75,13 @@ func (c *healthCollector) Describe(descriptions chan<- *prometheus.Desc) {
 func (c *healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	result, _, _ := c.assessments.Do("", func() (any, error) { return nodeapi.AssessHealth(c.collectStatuses()), nil })
 	health := result.(*nodeapi.Health)
-	send := func(description *prometheus.Desc, value bool) {
-		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, convertToGauge(value))
+	send := func(description *prometheus.Desc, value bool, labelValues ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, convertToGauge(value), labelValues...)
 	}
 	send(canIssueMetric, health.CanIssue())
 	send(healthyMetric, len(health.Problems) == 0)
 	send(mismatchMetric, health.HasConfigurationMismatch)
 	for _, ca := range c.live.Current().Cluster.ListCAs() {
-		if ca.State == config.CARetired {
-			metrics <- prometheus.MustNewConstMetric(retiredMetric, prometheus.GaugeValue, 1, ca.FormatName(string(config.RoleSequencer)))
-		}
+		send(retiredMetric, ca.State == config.CARetired, ca.FormatName(string(config.RoleSequencer)))
 	}
 }
