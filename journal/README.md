@@ -35,6 +35,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Uploads at 500,000 entries/s](mirror-uploads.md)
 - [How many peers a restarted mirror needs](mirror-peer-quorum.md)
 - [One mirror for every listed CA](mirror-of-many-cas.md)
+- [One path into a mirror's store](mirror-write-path.md)
 - [Mirrors outside the quorum](further-mirrors.md)
 - [The pending size of another operator's mirror](foreign-mirror-pending-size.md)
 - [Uploads to Tessera, and reads from Sunlight](foreign-mirror-uploads.md)
@@ -47,6 +48,10 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The stores of the WAL archive](wal-archive-stores.md)
 - [The cost of the WAL archive](wal-archive-cost.md)
 - [The state machines' side of the WAL archive](recovery-without-merging.md)
+- [When a leader may suspend the archive](archive-suspension.md)
+- [A known head of the archive that the replicas are missing](missing-head.md)
+- [Which history outranks which](unchecked-histories.md)
+- [A second holder of a shard's restrictions](restrictions-at-the-sequencer.md)
 - [The time of a restore](restore-time.md)
 - [Recovering from a rollback of the whole sequencer group](rollback-recovery.md)
 - [Loss of a majority's disks](majority-loss.md)
@@ -106,6 +111,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 ## Overload
 
 - [Admission control](admission-control.md)
+- [A window of new orders for each shard](shard-window.md)
 - [Overload that outlasts its cause](sustained-overload.md)
 - [Overload by clients with a connection for each order](overload-with-new-connections.md)
 - [The batch period during a backlog](batch-period-in-a-backlog.md)
@@ -140,12 +146,16 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The audit trail on the write buffer and the WAL archive](audit-trail-port.md)
 - [The audit trail with several CAs, incidents and repeatable requests](audit-trail-review.md)
 - [Incidents: sets of serial numbers](incidents.md)
+- [One definition of a replaced certificate](replaced-certificates.md)
+- [A revocation's audit record follows from its commit](revocation-outbox.md)
+- [Nodes with an outdated cluster file](outdated-cluster-files.md)
 - [The layout of the node](node-layout.md)
 - [The layout of the frontend](frontend-layout.md)
 
 ## Clients
 
 - [Refreshing a stale snapshot](snapshot-refresh.md)
+- [A snapshot that omits a CA](omitted-cas.md)
 - [Auditing every copy of the log](monitor-audit.md)
 - [The renewal daemon and the proxy](subscriber-daemon.md)
 - [Certificates on real sites](real-sites.md)
@@ -172,6 +182,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Rehearsing the renewal storm](storm-rehearsal.md)
 - [The renewal storm on separate machines](renewal-storm.md)
 - [A shard that fell behind once never caught up](shard-overload.md)
+- [Where the storm's time goes](storm-table-1.md)
 - [The renewal storm on 8 cores](eight-cores.md)
 
 ## Tests and reviews
