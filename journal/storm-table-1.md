@@ -97,6 +97,10 @@ compactions 11 to 15%, reads 8 to 11%, and snapshots 12% while they run.
 | Connection error | 0.75 | The generators' descriptors, and 442,000 resets by frontends |
 | Rejected: a shard did not respond | 0.12 | Counted for each request, with landmark downloads. This was the collapse's symptom. |
 
+### The history check
+It read 32.3 million leaves, 32.1 million received certificates and all 8 copies of the log in 485 s, and failed `latency` and `outage`. The latter had 779 orders that were finalized after 10:17:51 and became valid during the cut.
+I had given it the time at which I asked for the cut, but the three links were cut between 51.9 and 52.7 s. With the cut from 52.7 s, a second check of one copy passed `outage` for 459,592 orders, and failed only `latency`.
+
 ## What it shows
 1. **No shard collapsed.** The slowest certified 93% of what the fastest did. Shards dropped about 120,000 expired requests.
 2. **The generators did not keep up, although they had 2.6 times the cores that their processes used.** Three ran out of descriptors after an early stall, reset the CA's validations, and never recovered, because each failing order then
