@@ -288,6 +288,9 @@ func (p *replayer) getLastReplayedIndex() uint64 {
 func (p *replayer) finishReplay(run *replayRun, err error) {
 	s := p.session
 	p.run = nil
+	if run.head.IsCorrupt && !p.hasArchiveHead(run.head) {
+		s.recordMissingHead(describeHead(run.head)) // The replay may have reached its generation.
+	}
 	switch {
 	case err == nil:
 		s.config.Logger.Info("the replica has all entries of the archive", "last", s.tail.last)
