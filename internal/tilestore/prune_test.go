@@ -176,6 +176,25 @@ func TestUnpublishedSegmentReplacesNoObjectOfAnotherBranch(t *testing.T) {
 	}
 }
 
+// unlistableArchive denies the reads of missing objects, as a bucket does without the permission to list.
+type unlistableArchive struct{ *memoryArchive }
+
+func (a unlistableArchive) ReadAt(name string, buffer []byte, offset int64) error {
+	err := a.memoryArchive.ReadAt(name, buffer, offset)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fs.ErrPermission
+	}
+	return err
+}
+
+func TestOffloadNeedsNoPermissionToList(t *testing.T) {
+	options, archive := getArchiveOptions(vfs.NewMem())
+	options.Archive = unlistableArchive{archive}
+	store := createStore(t, options, newReferenceLog(2*testSegmentSize))
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0, testSegmentSize))
+	requireLocalSegments(t, store)
+}
+
 func TestOutdatedArchivedMinimumPrunesNoStoredSegment(t *testing.T) {
 	log := newReferenceLog(4 * testSegmentSize)
 	options, archive := getArchiveOptions(vfs.NewMem())

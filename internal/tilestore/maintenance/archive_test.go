@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
@@ -140,4 +142,22 @@ func TestUnreadableObjectIsRepairedUnlessTheArchiveIsDown(t *testing.T) {
 		}
 	}
 	storetest.RequireEntries(t, log.Store, entries)
+}
+
+func TestUnreadableObjectWithoutASourceStopsNoCosignature(t *testing.T) {
+	log, archive := mirrortest.NewLog(t, 4*segmentSize, mtc.SchemeEd25519Padded), new(rottenArchive)
+	cluster := mirrortest.NewCluster(t, log, 1)
+	m := cluster.Mirrors[0]
+	m.Configure = func(config *mirror.Config) {
+		config.Logs[0].StoreOptions.SegmentHeight, config.Logs[0].StoreOptions.Archive = tilestore.TileHeight, archive
+	}
+	m.Restart(m.Disk)
+	cluster.Certify(3*segmentSize + 1)
+	store := m.Server.GetStore(log.Origin)
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
+	archive.name = "0000000000001.seg"
+	if _, err := store.ReadBundle(1); err == nil || len(store.Repairer.FindUnreadableObjects(t.Context())) != 1 {
+		t.Fatalf("the corrupt segments are %v, expected segment 1; error %v", store.Repairer.CorruptSegments(), err)
+	}
+	cluster.Certify(4 * segmentSize)
 }
