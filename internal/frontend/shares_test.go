@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/rpc"
@@ -131,13 +132,27 @@ func TestOnlyACAWithAShareConfirmsTheBlockedKeys(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, node.CheckBlockedKeys)
 }
 
-func TestRetirementGivesNoCAAShare(t *testing.T) {
+// startAfterRetirement returns a frontend without shares whose first CA is retired, and whose second has issuedCount entries.
+func startAfterRetirement(t *testing.T, issuedCount uint64) *Frontend {
 	first, _ := startNodes(t, 1, addFurtherCAs)
-	settings, config := first.view.Load().Settings, first.config
-	settings.CAs = []CA{{ID: firstCAID, IsRetired: true}, {ID: secondCAID, Sequencer: settings.CAs[0].Sequencer, Readers: settings.CAs[0].Readers}}
+	settings, config, sequencer := first.view.Load().Settings, first.config, rpc.NewMux()
+	sequencerapi.GetHead.Handle(sequencer, func(_ *sequencerapi.HeadRequest, reply func(*sequencerapi.Head, error)) {
+		reply(&sequencerapi.Head{Logs: []sequencerapi.LogHead{{Size: issuedCount}}}, nil)
+	})
+	settings.CAs = []CA{{ID: firstCAID, IsRetired: true}, {ID: secondCAID, Sequencer: rpc.LocalCaller{Mux: sequencer, Role: rpc.RoleFrontend}, Readers: settings.CAs[0].Readers}}
 	config.Mux, config.Registerer = rpc.NewMux(), prometheus.NewRegistry()
 	restarted := testutil.Must(New(config, settings))
-	defer restarted.Close()
+	t.Cleanup(func() { restarted.Close() })
+	return restarted
+}
+
+func TestCAThatHasIssuedWithoutSharesKeepsTheNames(t *testing.T) {
+	testutil.WaitUntil(t, time.Minute, startAfterRetirement(t, 1).CheckShares)
+}
+
+func TestRetirementGivesNoCAAShare(t *testing.T) {
+	restarted := startAfterRetirement(t, 0)
+	time.Sleep(2 * time.Second) // The frontend asks the second CA for its size twice a second.
 	if ca, err := restarted.view.SelectIssuer(restarted.view.Load(), acme.Identifier{Value: "a.test"}); err == nil || restarted.CheckShares() == nil {
 		t.Errorf("the issuer is %+v, expected an error", ca)
 	}

@@ -285,6 +285,12 @@ func TestEntryOfAnAccountWithABlockedKeyBecomesANullEntry(t *testing.T) {
 	}
 }
 
+func hasCriticalRanges(crl *x509.RevocationList) bool {
+	return slices.ContainsFunc(crl.Extensions, func(extension pkix.Extension) bool {
+		return extension.Id.Equal(verify.OIDRevokedRanges) && extension.Critical
+	})
+}
+
 func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(2)
@@ -296,9 +302,7 @@ func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
 	revokedAt := waitForStatus(cluster, orders[1].Serial, fetchNextEvent(cluster)).RevokedAt
 	for _, order := range orders[1:3] {
 		crl, entry := waitForCRLEntry(t, cluster, order)
-		isCritical := slices.ContainsFunc(crl.Extensions, func(extension pkix.Extension) bool {
-			return extension.Id.Equal(verify.OIDRevokedRanges) && extension.Critical
-		})
+		isCritical := hasCriticalRanges(crl)
 		if len(crl.RevokedCertificateEntries) != 1 || entry.RevocationTime.Unix() != revokedAt || isCritical {
 			t.Errorf("the CRL has %d entries, the date %v and critical ranges: %t", len(crl.RevokedCertificateEntries), entry.RevocationTime, isCritical)
 		}
