@@ -88,18 +88,23 @@ func TestDivertedOrderHasNoSeparateAllowanceOnceItsShardHasReturned(t *testing.T
 	checkProblem(t, node.finalize(owner, second, generateKey()), acme.RateLimited)
 }
 
+// findMovedName returns a name below domain that selects the second of 2 shards, and the third of 3.
+func findMovedName(prefix, domain string) string {
+	for index := 0; ; index++ {
+		name := fmt.Sprint(prefix, index, ".", domain)
+		if placement := shardapi.PlaceByName(acme.Identifier{Value: name}); placement.SelectShard(2) == 1 && placement.SelectShard(3) == 2 {
+			return name
+		}
+	}
+}
+
 // startNodeWithMovedName returns a frontend with limits of 2, and a name whose certificate is on the second shard, but that selects the third.
 func startNodeWithMovedName(t *testing.T) (node *testNode, owner *acmeclient.Account, name string) {
 	node = startLoneNode(t, 3, func(limits *quota.Limits) {
 		limits.CertificatesPerDomain = quota.Limit{Count: 2, PeriodHours: 24}
 		limits.OrdersPerAccount = limits.CertificatesPerDomain
 	})
-	for index := 0; ; index++ {
-		name = fmt.Sprint("a", index, ".site.test")
-		if placement := shardapi.PlaceByName(acme.Identifier{Value: name}); placement.SelectShard(2) == 1 && placement.SelectShard(3) == 2 {
-			break
-		}
-	}
+	name = findMovedName("a", "site.test")
 	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
 	owner = node.registerAccount(generateKey())
 	node.obtain(owner, name)
@@ -127,6 +132,28 @@ func TestRenewalIsNotChargedWhileItsFormerShardFails(t *testing.T) {
 		node.complete(owner, order)
 		node.obtain(owner, "new.site.test")
 	})
+}
+
+func TestKnownIssueOutageOfAFormerShardDoublesALimit(t *testing.T) {
+	node, owner, _ := startNodeWithMovedName(t) // The counters are on the first shard, which never fails.
+	node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
+	index, certificateCount := 0, 0
+	for _, caller := range []rpc.Caller{unavailableCaller{}, node.shards[1]} {
+		node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{node.shards[0], caller, node.shards[2]} })
+		node.waitForSecondShard(caller == unavailableCaller{})
+		for range 2 {
+			name := findMovedName(fmt.Sprint("b", index, "-"), "other.test")
+			if index++; node.postOrder(owner, newOrderRequest(name)) == nil {
+				node.obtain(owner, name)
+				certificateCount++
+			}
+		}
+	}
+	var violation error
+	if certificateCount > 2 {
+		violation = fmt.Errorf("the domain has %d certificates under a limit of 2", certificateCount)
+	}
+	testutil.ExpectFailure(t, violation, "the domain has 4 certificates under a limit of 2")
 }
 
 func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {

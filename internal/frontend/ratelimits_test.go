@@ -270,6 +270,23 @@ func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
 	node.complete(owner, order)
 }
 
+func TestFinalizationThatALimitHasRejectedIssuesNothingLater(t *testing.T) {
+	node := startLoneNode(t, 1, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	order := node.prepareOrder(owner, "a.site.test")
+	node.obtain(owner, "b.site.test")
+	released := make(chan struct{})
+	node.setValidator(scriptedValidator{checkCAA: func() { <-released }})
+	checkProblem(t, node.finalize(owner, order, generateKey()), acme.RateLimited)
+	node.changeSettings(func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 100 })
+	close(released)
+	time.Sleep(time.Second)
+	reply := testutil.Must(shardapi.GetOrder.Call(node.view.GetShard(0), &shardapi.OrderRequest{ID: getOrderID(order)}, time.Minute))
+	if status := reply.State.CurrentStatus(); status != acme.StatusReady {
+		t.Errorf("the order is %s, expected ready", status)
+	}
+}
+
 func TestSlowFinalizationBeyondALimitKeepsItsOrder(t *testing.T) {
 	for expectedStatus, isReachedBeforeRequest := range map[acme.Status]bool{acme.StatusReady: true, acme.StatusProcessing: false} {
 		t.Run(string(expectedStatus), func(t *testing.T) {

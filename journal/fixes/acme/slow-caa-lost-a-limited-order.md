@@ -7,6 +7,9 @@
 **Fix.** The limits are checked before `processing` is stored, so a limit that is reached leaves the order `ready`. If it is reached later, the request returns its own problem, and the order
 stays `processing` until a later request resumes it. Finalizing an order that a limit has made invalid gives `orderNotReady`, since no retry can help.
 
+An independent test of that fix (model-labelled) found that the job continued after the 429, and issued if the limit had freed an event by then. The first rejection now ends the job, and
+excludes its commit.
+
 **Cost.** A finalization whose CAA check takes over 0.5 s reads its counters once more.
 
-**Test.** `TestSlowFinalizationBeyondALimitKeepsItsOrder`.
+**Test.** `TestSlowFinalizationBeyondALimitKeepsItsOrder`, `TestFinalizationThatALimitHasRejectedIssuesNothingLater`.
