@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -80,8 +81,13 @@ func TestLostObjectsAreFoundWithoutAClientAndReplaced(t *testing.T) {
 	}
 }
 
+// emptyArchive responds to each read at once, so that an outage affects only the uploads.
+type emptyArchive struct{ storetest.Archive }
+
+func (*emptyArchive) ReadAt(string, []byte, int64) error { return os.ErrNotExist }
+
 func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
-	entries, archive, signer, fs := storetest.NewEntries(t, 2*segmentSize), &storetest.Archive{}, newSigner(t), vfs.NewMem()
+	entries, archive, signer, fs := storetest.NewEntries(t, 2*segmentSize), new(emptyArchive), newSigner(t), vfs.NewMem()
 	log := Log{
 		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{FS: fs, Archive: archive}, entries),
 		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)},
@@ -95,8 +101,8 @@ func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
 		newMaintainer(Policy{HasArchive: true}).Run(ctx, eventloop.SystemClock{}, func() []Log { return []Log{log} })
 	})
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if archive.CountRequests() == 0 {
-			return errors.New("the offload has not started")
+		if archive.CountRequests() < 2 {
+			return errors.New("the uploads have not started")
 		}
 		return nil
 	})
