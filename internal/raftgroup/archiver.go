@@ -300,7 +300,8 @@ func (a *archiver) listHead() {
 		return err
 	}, func() {
 		// The store responds, and may have another writer's head. Each head delays a suspension once.
-		if !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
+		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < a.firstIndex
+		if !isInLog && !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
 			s.writerFence.waitTicks = comparisonTicks
 		}
 		a.phase, a.listedHead = phaseReading, listed
