@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -210,6 +211,9 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 				current, err := f.commitWithinLimits(&call.Context{StartTime: time.Now()}, signer, &state.Order, commit)
 				if problem := findRateLimitProblem(err); problem != nil && requestTime.IsZero() {
 					return fail(problem) // No response to a poll can report it.
+				}
+				if errors.Is(err, accounts.ErrSuspended) && !requestTime.IsZero() { // A 403 would be wrong, since the order continues after the resumption.
+					return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, call.CommitTimeout)
 				}
 				return current, err
 			}, nil
