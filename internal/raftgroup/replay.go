@@ -204,7 +204,7 @@ func (p *replayer) compareWithArchive() {
 			return
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
-		health.hasSlowReads = s.config.Loop.Monotonic()-startTime > 2*maxArchiveLatency // FindHead makes two calls.
+		health.hasSlowReads = s.config.Loop.Monotonic()-startTime > 2*s.config.Limits.MaxArchiveLatency // FindHead makes two calls.
 		switch isJoining := s.restart.hasMinimumPosition && s.node == nil; {
 		case isJoining || s.downloads.isBusy() || s.leaderID != raft.None && !p.isRollback:
 		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:

@@ -184,3 +184,15 @@ func TestPreferredReplicaWithoutTheArchiveDoesNotLead(t *testing.T) {
 		})
 	}
 }
+
+func TestHigherLatencyLimitKeepsASlowArchiveComplete(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.archive = simenv.NewArchiveServer()
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.Limits.MaxArchiveLatency = time.Second }
+	}
+	g.archive.WriteLatency = 500 * time.Millisecond
+	g.startAll()
+	g.commit(30)
+	g.checkArchiveHasEverything()
+}
