@@ -365,7 +365,7 @@ func (d *rollbackDetector) commitHalt(logNumber uint16, reason string, done func
 
 func (d *rollbackDetector) newReopening(reason string) *state.Reopening {
 	first := d.getFirstCheckedLog()
-	return &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: fmt.Sprintf("%s; log %d is open again", reason, first)}
+	return &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: fmt.Sprintf("%s; log %d is open again", reason, first), DefersAllKinds: true}
 }
 
 // advanceRollbackCheck passes the check with a linearizable read after the responses.

@@ -1449,8 +1449,8 @@ func (z Refutation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reopening) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o, err = z.EventEnd.MarshalMsg(o)
 	if err != nil {
@@ -1459,6 +1459,7 @@ func (z *Reopening) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.HaltReason)
 	o = msgp.AppendString(o, z.AcceptedHalt)
+	o = msgp.AppendBool(o, z.DefersAllKinds)
 	return
 }
 
@@ -1503,6 +1504,14 @@ func (z *Reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DefersAllKinds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefersAllKinds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1517,7 +1526,7 @@ func (z *Reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reopening) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.AcceptedHalt)
+	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.AcceptedHalt) + msgp.BoolSize
 	return
 }
 

@@ -106,6 +106,8 @@ type Reopening struct {
 	HaltReason string
 	// AcceptedHalt is the reason of the halt that this one replaces, or empty.
 	AcceptedHalt string
+	// DefersAllKinds is as in sequencerapi.RestoreStep.
+	DefersAllKinds bool
 }
 
 // KeyScanResult contains revocations that the leader decided: a part of the search for certificates with
