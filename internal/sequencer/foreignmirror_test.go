@@ -265,7 +265,11 @@ func (c *foreignCluster) claimSize(logNumber uint16) (claimCount *atomic.Uint64)
 
 // startArchivedForeignCluster returns once the leader has the first mirror's cosignature of one entry.
 func startArchivedForeignCluster(t *testing.T) *foreignCluster {
-	c := startForeignCluster(t, mirrortest.Tessera, newTestArchive(t).configure)
+	return startForeignClusterWithArchive(t, newTestArchive(t))
+}
+
+func startForeignClusterWithArchive(t *testing.T, archive *testArchive) *foreignCluster {
+	c := startForeignCluster(t, mirrortest.Tessera, archive.configure)
 	waitForArchive(c.Cluster)
 	c.shard.Issue(1)
 	c.waitForSizes(1, 1, c.mirrors...)
@@ -297,6 +301,22 @@ func TestClaimThatNoRollbackExplainsOnlyExcludesTheMirror(t *testing.T) {
 	sequencertest.StopNodes(c.Replicas...)
 	c.claimSize(1)
 	sequencertest.StartNodes(c.Replicas...)
+	waitForHalt(t, c.Cluster, "the claim is unsigned")
+}
+
+// A copy of the group may have continued in the archive, which the status still reports as complete.
+func TestClaimHaltsIfTheArchiveHasJustBecomeUnreachable(t *testing.T) {
+	archive := newTestArchive(t)
+	c := startForeignClusterWithArchive(t, archive)
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index != 0 || request.URL.Path != mirrorapi.PathAddCheckpoint {
+			return false
+		}
+		archive.current.Store(nil)
+		writer.WriteHeader(http.StatusConflict)
+		_, _ = writer.Write(mirrorapi.MarshalSize(1000))
+		return true
+	}))
 	waitForHalt(t, c.Cluster, "the claim is unsigned")
 }
 

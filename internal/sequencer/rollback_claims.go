@@ -69,21 +69,39 @@ func (d *rollbackDetector) examineClaim(index int, claimedSize, signedSize uint6
 			closeClaim(nil)
 			return
 		}
-		// A complete archive rules out a copy of the group that has continued this history.
-		if d.IsActive() && d.claims.isOnOwnBranch[index] && d.replica.Status().Archive.IsComplete {
-			d.logger.Error("ignoring a mirror's pending size, which no rollback can explain", "mirror", mirror.getID(), "claimed_size", claimedSize)
-			d.claims.wasRefuted[index] = true
-			d.commit(&state.Command{Refutation: &state.Refutation{MirrorID: mirror.getID(), IsRefuted: true}}, closeClaim)
-			return
-		}
-		mirrorclient.FetchPendingSize(d.loop, mirror.Transport, origin, d.signer, func(size uint64, err error) {
-			if !d.IsActive() || err == nil && size <= signedSize {
-				closeClaim(nil)
+		d.confirmSoleWriter(d.claims.isOnOwnBranch[index], func(isConfirmed bool) {
+			if isConfirmed {
+				d.logger.Error("ignoring a mirror's pending size, which no rollback can explain", "mirror", mirror.getID(), "claimed_size", claimedSize)
+				d.claims.wasRefuted[index] = true
+				d.commit(&state.Command{Refutation: &state.Refutation{MirrorID: mirror.getID(), IsRefuted: true}}, closeClaim)
 				return
 			}
-			d.haltForClaim(mirror, d.log.Number, claimedSize, signedSize)
+			mirrorclient.FetchPendingSize(d.loop, mirror.Transport, origin, d.signer, func(size uint64, err error) {
+				if !d.IsActive() || err == nil && size <= signedSize {
+					closeClaim(nil)
+					return
+				}
+				d.haltForClaim(mirror, d.log.Number, claimedSize, signedSize)
+			})
 		})
 	})
+}
+
+// confirmSoleWriter reports whether the archive accepts a new command, which rules out a copy of the group that has continued this
+// history. A suspension releases the commands before it too, so only the status after a second command shows that. It reports
+// false at once unless isUseful.
+func (d *rollbackDetector) confirmSoleWriter(isUseful bool, done func(isConfirmed bool)) {
+	var commitNext func(remainingCount int, isPossible bool)
+	commitNext = func(remainingCount int, isPossible bool) {
+		isPossible = isPossible && d.IsActive() && d.replica.Status().Archive.IsComplete && !d.replica.IsArchiveSuspended()
+		if !isPossible || remainingCount == 0 {
+			done(isPossible)
+			return
+		}
+		// The refutation of no mirror changes nothing.
+		d.commit(&state.Command{Refutation: new(state.Refutation)}, func(err error) { commitNext(remainingCount-1, err == nil) })
+	}
+	commitNext(2, isUseful)
 }
 
 // observeCosignature notes that the mirror with index has cosigned size entries of the current log.

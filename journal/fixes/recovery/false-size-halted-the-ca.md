@@ -7,10 +7,13 @@
 - **Fix.** A mirror that has cosigned an entry from after the history check is on this history's branch. A delayed checkpoint of a lost history names an earlier old size, so that mirror rejects it,
   and a complete archive rules out a running copy of the group. Its claim is then false. The leader commits that, so later leaders and histories treat the mirror as unresponsive until it cosigns again.
   A claim for a closed log is a plain halt, and only `recover` without `--dismiss-claim` opens the log again.
+- **What it caused.** An independent test of this fix (model-labelled) made the CA sign a second root. A resumed leader still had the status "complete" from before its pause, and refuted the true sizes that
+  its copy had uploaded. The archive must now accept a command after the claim. A second command shows whether the archive or a suspension has released the first.
 - **Rejected.**
   - Ignoring every claim in a checked history: the mirror may have been down during the check, or a checkpoint may have been in the network.
   - Ending a halt when the mirror withdraws its claim: a mirror that has lost its disk withdraws a true one too.
   - Keeping the refutation in the leader's memory: each failover would halt.
-- **Cost.** One Raft command when a mirror is refuted, and one when it is correct again. A mirror's first false claim still halts the CA if the archive is not complete, or if the mirror has cosigned
+- **Cost.** Three Raft commands when a mirror is refuted, and one when it is correct again. A mirror's first false claim still halts the CA if the archive is not complete, or if the mirror has cosigned
   nothing new since the last restart of the group, or nothing under the current leader.
-- **Tests.** `TestClaimThatNoRollbackExplainsOnlyExcludesTheMirror`, `TestDelayedCheckpointOfALostHistoryHaltsDespiteACompleteArchive`, `TestClaimForAClosedLogOpensItOnlyInARecovery`.
+- **Tests.** `TestClaimThatNoRollbackExplainsOnlyExcludesTheMirror`, `TestDelayedCheckpointOfALostHistoryHaltsDespiteACompleteArchive`, `TestClaimForAClosedLogOpensItOnlyInARecovery`,
+  `TestClaimHaltsIfTheArchiveHasJustBecomeUnreachable`.
