@@ -315,9 +315,16 @@ func TestSlowFinalizationBeyondALimitKeepsItsOrder(t *testing.T) {
 			csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.site.test"}}, generateKey()))
 			signer := testutil.Must(first.store.FetchByReference(owner.URL))
 			_, err := first.orderHandler.service.Finalize(ctx, signer, getOrderID(order), base64.RawURLEncoding.EncodeToString(csr))
+			if status := getStatus(); status != expectedStatus {
+				t.Errorf("the order is %s, expected %s", status, expectedStatus)
+			}
+			if !isReachedBeforeRequest { // The order keeps its key, so a rejection would be wrong.
+				testutil.RequireNoError(t, err)
+				return
+			}
 			checkProblem(t, err, acme.RateLimited)
-			if seconds, status := toProblem(err).RetryAfterSeconds, getStatus(); seconds == 0 || status != expectedStatus {
-				t.Errorf("Retry-After is %d and the order is %s, expected a delay and %s", seconds, status, expectedStatus)
+			if toProblem(err).RetryAfterSeconds == 0 {
+				t.Error("the rejection has no Retry-After")
 			}
 		})
 	}

@@ -159,7 +159,7 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	fail := func(problem *acme.Problem) (*reply, error) {
 		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, call.CommitTimeout)
 	}
-	// rejection is set once: to the problem of a rate limit, after which the job stores nothing, or to notRejected before the commit.
+	// rejection is the problem of a rate limit, after which the job stores nothing, or notRejected during the commit.
 	var rejection atomic.Pointer[acme.Problem]
 	labelCount := 0
 	for _, identifier := range state.Order.Identifiers {
@@ -211,6 +211,8 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 				current, err := f.commitWithinLimits(&call.Context{StartTime: time.Now()}, signer, &state.Order, commit)
 				if problem := findRateLimitProblem(err); problem != nil && requestTime.IsZero() {
 					return fail(problem) // No response to a poll can report it.
+				} else if problem != nil {
+					rejection.Store(problem) // A late markStarted must leave the order ready.
 				}
 				if errors.Is(err, accounts.ErrSuspended) && !requestTime.IsZero() { // A 403 would be wrong, since the order continues after the resumption.
 					return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, call.CommitTimeout)
