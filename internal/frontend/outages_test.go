@@ -156,6 +156,41 @@ func TestKnownIssueOutageOfAFormerShardDoublesALimit(t *testing.T) {
 	testutil.ExpectFailure(t, violation, "the domain has 4 certificates under a limit of 2")
 }
 
+func TestKnownIssueOutagesOfTwoShardsTripleALimit(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
+	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
+	owners := []*acmeclient.Account{node.registerAccount(node.generateKeyOnShard(0)), node.registerAccount(node.generateKeyOnShard(1))}
+	certificateCount := 0
+	for phase, shards := range [][]rpc.Caller{{node.shards[0], unavailableCaller{}}, {unavailableCaller{}, node.shards[1]}, {node.shards[0], node.shards[1]}} {
+		node.changeSettings(func(settings *Settings) { settings.Shards = shards })
+		testutil.WaitUntil(t, time.Minute, func() error {
+			for number, caller := range shards {
+				if isDown := node.view.Load().Routes[number].IsDown(); isDown != (caller == unavailableCaller{}) {
+					return fmt.Errorf("IsDown is %t for shard %d", isDown, number)
+				}
+			}
+			return nil
+		})
+		workingShard := uint16(phase % 2)
+		for index := range 2 { // The second order exceeds the allowance of the phase.
+			owner, name := owners[workingShard], node.findName(fmt.Sprint("a", phase, "-", index, "-"), 1-workingShard)
+			if node.postOrder(owner, newOrderRequest(name)) == nil {
+				order := node.prepareOrder(owner, name)
+				testutil.RequireNoError(t, node.finalize(owner, order, node.generateKeyOnShard(workingShard)))
+				node.waitForOrder(order, acme.StatusValid)
+				certificateCount++
+			}
+		}
+	}
+	var violation error
+	if certificateCount > 2 {
+		violation = fmt.Errorf("the domain has %d certificates under a limit of 1", certificateCount)
+	}
+	testutil.ExpectFailure(t, violation, "the domain has 3 certificates under a limit of 1")
+}
+
 func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
 	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
 	owner := node.registerAccount(generateKey())
