@@ -191,6 +191,30 @@ func TestKnownIssueOutagesOfTwoShardsTripleALimit(t *testing.T) {
 	testutil.ExpectFailure(t, violation, "the domain has 3 certificates under a limit of 1")
 }
 
+func TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.AccountShardCount, settings.Shards[1] = 1, unavailableCaller{}
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
+	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
+	node.waitForSecondShard(true)
+	owner := node.registerAccount(generateKey())
+	accountID := testutil.Must(shardapi.ParseAccountReference(owner.URL))
+	identifier := acme.Identifier{Type: acme.IdentifierDNS}
+	for index := 0; index == 0 || shardapi.PlaceByName(identifier).SelectShard(2) != 0 || shardapi.PlaceByAccount(accountID, identifier).SelectShard(2) != 1; index++ {
+		identifier.Value = fmt.Sprint("a", index, ".site.test")
+	}
+	node.obtain(owner, identifier.Value)
+	node.setSecondShard(node.shards[1])
+	node.waitForSecondShard(false)
+	var violation error
+	if name := node.findName("b", 0); node.postOrder(owner, newOrderRequest(name)) == nil {
+		node.obtain(owner, name)
+		violation = errors.New("the domain has 2 certificates under a limit of 1")
+	}
+	testutil.ExpectFailure(t, violation, "the domain has 2 certificates under a limit of 1")
+}
+
 func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
 	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
 	owner := node.registerAccount(generateKey())
@@ -307,7 +331,7 @@ func TestDeadShardOfACounterStopsNoOrderAndAllowsOneMoreBurst(t *testing.T) {
 	})
 	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
 	owner := node.registerAccount(node.generateKeyOnShard(0))
-	// A shard that has never responded may have a precedent of any name, which would select the separate allowance.
+	// TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit has the case without this wait.
 	testutil.WaitUntil(t, time.Minute, func() error {
 		if node.view.Load().Routes[1].MayHaveOrdersPlacedByAccount() {
 			return errors.New("the second shard has not responded to a probe")

@@ -1,7 +1,9 @@
 package raftgroup
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +49,19 @@ func TestReadOutageKeepsTheGeneration(t *testing.T) {
 	if status := g.findLeader().replica.Status().Archive; status != expected {
 		t.Errorf("the status is %+v, expected %+v", status, expected)
 	}
+}
+
+func TestKnownIssuePartialReadOutageAbandonsAnIntactGeneration(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	expected := g.findLeader().replica.Status().Archive.Generation
+	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, "/log/") }
+	g.Run(5 * minUnreadableTime)
+	var violation error
+	if g.findLeader().replica.Status().Archive.Generation != expected {
+		violation = errors.New("the leader has left an intact generation")
+	}
+	testutil.ExpectFailure(t, violation, "the leader has left an intact generation")
 }
 
 func TestUnreadableArchiveOfAnotherCAStaysUnchanged(t *testing.T) {
