@@ -248,6 +248,20 @@ func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	node.createOrder(owner, newReplacement(old, kept))
 }
 
+func TestKnownIssueReplacementFailsWhileTheShardOfItsCertificateIsDown(t *testing.T) {
+	node := startLoneNode(t, 2, func(*quota.Limits) {})
+	owner, name := node.registerAccount(generateKey()), node.findName("a", 1)
+	certificateID := node.obtain(owner, name)
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	node.createOrder(owner, newOrderRequest(name)) // Without replaces, the renewal is diverted to the first shard.
+	violation := node.postOrder(owner, newReplacement(certificateID, name))
+	if problem, ok := errors.AsType[*acme.Problem](violation); ok {
+		violation = fmt.Errorf("the renewal has status %d: %s", problem.Status, problem.Detail)
+	}
+	testutil.ExpectFailure(t, violation, "the renewal has status 503: a part of the service is unavailable; retry later")
+}
+
 func TestResumedCheckFailsOnceItsLimitIsReached(t *testing.T) {
 	node := startLoneNode(t, 1, func(limits *quota.Limits) {
 		limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 24}

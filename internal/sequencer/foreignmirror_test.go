@@ -390,3 +390,20 @@ func TestRecoveryAcceptsStatus403OnlyFromAMirrorWithoutACheckpoint(t *testing.T)
 	}))
 	requireErrorText(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{CloseLog: 2}), "status 403, although its pending size is 1")
 }
+
+func TestKnownIssueFalseSizeHaltsTheCAIfTheArchiveIsIncomplete(t *testing.T) {
+	archive := newTestArchive(t)
+	c := startForeignClusterWithArchive(t, archive)
+	archive.current.Store(nil)
+	c.shard.Issue(1)
+	c.waitForSizes(2, 2, c.mirrors...)
+	c.waitForFirstMirror(2)
+	c.WaitUntil("the archive is incomplete", func() bool { return !c.WaitForLeader().GetSequencer().Replica().Status().Archive.IsComplete })
+	c.claimSize(1)
+	var violation error
+	c.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool {
+		violation = errors.New(status.Reason)
+		return status.Halted
+	})
+	testutil.ExpectFailure(t, violation, `rollback detected: mirror 32473\.2\.1 claims a pending checkpoint of size 1\d{3} of log 1, beyond the sealed size 2; the claim is unsigned; see .*`)
+}

@@ -365,3 +365,22 @@ func TestRangeAcrossARecoveredLogHasOnlyItsCertificates(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueRangeAcrossALogClosedWithoutAReaderMakesCRLsCritical(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders := shard.Issue(2)
+	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
+	rollBack := backUp(cluster.Replicas...)
+	revokeAsSet(cluster, orders[0])
+	waitForRevocationOnReaders(cluster, orders[0].Serial)
+	sequencertest.StopNodes(cluster.Readers[0])
+	rollBack()
+	recoverFromHalt(t, cluster, "landmarks or revocations", cluster.Readers[0])
+	last := shard.Issue(1)[0]
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: last.Serial + 1}))
+	var violation error
+	if crl, _ := waitForCRLEntry(t, cluster, last); hasCriticalRanges(crl) {
+		violation = errors.New("the CRL has a critical extension for a range of 2 certificates")
+	}
+	testutil.ExpectFailure(t, violation, "the CRL has a critical extension for a range of 2 certificates")
+}
