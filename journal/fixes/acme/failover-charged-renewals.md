@@ -13,4 +13,7 @@ would have kept the response fast, but `orders_per_account` is charged at once: 
 nobody knows whether the order is a renewal. Charging it brings back the 429 for 21 hours, and waiting stops new names for the whole outage, so the fix stays. Moving the charge to the usual
 counter once the shard has responded would end both bugs, and is not built. `TestKnownIssueOutageOfAFormerShardDoublesALimit` shows it.
 
+A frontend that has never reached a shard treats it as a former shard of some names, with the same result. `TestDeadShardOfACounterStopsNoOrderAndAllowsOneMoreBurst` began to fail for that reason. I took it for a race
+in the test, and made the test wait for a probe. The check of that change (model-labelled) showed the doubled limit on a real cluster. `TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit` now has the case.
+
 **Test.** `TestRenewalIsNotChargedWhileItsFormerShardFails`.

@@ -5,3 +5,5 @@
 **Cause.** Frontends remember only that there was a takeover, and select the first active CA again at each reload.
 
 **Open.** The detected CA should be stored as a share rule.
+
+**Test.** `TestKnownIssueActivationMovesAnImplicitShare`.

@@ -5,3 +5,5 @@
 **Cause.** `computeLostNotBefore` takes the start of the current leadership for the time of the halt.
 
 **Open.** The halt's command could store its time. But a leader whose clock is behind would then permit a second leaf, so that needs a confirmed clock.
+
+**Test.** `TestKnownIssueLeaderChangeDuringAHaltFailsLaterOrders`.

@@ -5,3 +5,5 @@
 **Cause.** `repeatRenewalWindow` omits the check of the name, and `findIncidentWindows` keeps one set for each name. The third release lost the incident altogether.
 
 **Open.** The repeated incident needs another name.
+
+**Test.** `TestKnownIssueReusedNameHidesAReturnedIncident`.

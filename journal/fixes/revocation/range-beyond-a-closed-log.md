@@ -5,3 +5,5 @@
 **Cause.** Unless all readers have confirmed the end of a closed log, every serial number after it may be a certificate. A range that crosses that end has too many members to list.
 
 **Open.** `revoke-range` should reject or split such a range, and its preview should say when the CRLs become critical.
+
+**Test.** `TestKnownIssueRangeAcrossALogClosedWithoutAReaderMakesCRLsCritical`.
