@@ -64,6 +64,21 @@ func TestKnownIssuePartialReadOutageAbandonsAnIntactGeneration(t *testing.T) {
 	testutil.ExpectFailure(t, violation, "the leader has left an intact generation")
 }
 
+func TestKnownIssueArchiveWithoutAReadableObjectIsNeverReplaced(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	unreadableNames := g.archive.Store.ListNames()
+	g.archive.IsUnreadable = func(name string) bool { return slices.Contains(unreadableNames, name) }
+	g.restoreDisks(g.cloneDisks()...)
+	g.Run(10 * minUnreadableTime)
+	g.commit(1)
+	var violation error
+	if slices.Equal(g.archive.Store.ListNames(), unreadableNames) {
+		violation = errors.New("the archive has no new object")
+	}
+	testutil.ExpectFailure(t, violation, "the archive has no new object")
+}
+
 func TestUnreadableArchiveOfAnotherCAStaysUnchanged(t *testing.T) {
 	for _, generation := range []uint64{1, 1 << 60} {
 		for _, unreadableCount := range []int{1, 2} {

@@ -9,3 +9,5 @@ The third release returned by itself.
 
 **Open.** No number of failed reads proves corruption. The leader should keep appending to the old generation until the new one is complete, so that a wrong guess costs only an upload. Without the rule, an archive with one
 unreadable object reports itself as complete for good, and cannot restore its group. `TestKnownIssuePartialReadOutageAbandonsAnIntactGeneration` shows the bug.
+
+The failed attempt also leaves an archive without any readable object suspended, as the third release did (`TestKnownIssueArchiveWithoutAReadableObjectIsNeverReplaced`).
