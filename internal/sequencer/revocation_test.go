@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -307,6 +308,23 @@ func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
 			t.Errorf("the CRL has %d entries, the date %v and critical ranges: %t", len(crl.RevokedCertificateEntries), entry.RevocationTime, isCritical)
 		}
 	}
+}
+
+func TestKnownIssueRevocationChangesTheReasonOfARangeMember(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: order.Serial, End: order.Serial + 1}))
+	earlierCRL, earlier := waitForCRLEntry(t, cluster, order)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: reasonSuperseded, RequestID: 1})
+	var violation error
+	cluster.WaitUntil("the CRL is replaced", func() bool {
+		crl, entry := fetchCRL(t, cluster, order)
+		if entry != nil && entry.ReasonCode != earlier.ReasonCode {
+			violation = fmt.Errorf("the reason has changed from %d to %d", earlier.ReasonCode, entry.ReasonCode)
+		}
+		return violation != nil || entry != nil && crl.ThisUpdate.Sub(earlierCRL.ThisUpdate) > time.Minute
+	})
+	testutil.ExpectFailure(t, violation, "the reason has changed from 0 to 4")
 }
 
 func TestOrderFailsIfARangeOrSetRevokesItsUncertifiedEntry(t *testing.T) {
