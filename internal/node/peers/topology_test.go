@@ -52,8 +52,8 @@ func TestSequencerReplicaThatMissedShardsOmitsNone(t *testing.T) {
 	cluster.Shards[1].Standby, cluster.Shards[2].Standby = false, false
 	testutil.Must(provision.Update(cluster, directory))
 	for _, member := range cluster.ListShardReplicas(0) {
-		peer := loadNetwork(directory, member.Name)
-		go func() { _ = peer.Server.Serve(listeners[member.Address]) }()
+		peer, listener := loadNetwork(directory, member.Name), listeners[member.Address]
+		go func() { _ = peer.Server.Serve(listener) }()
 		defer peer.Server.Close()
 	}
 	testutil.WaitUntil(t, time.Minute, func() error {
@@ -73,8 +73,8 @@ func TestCutOffFrontendQueriesTheTopologyThroughAnother(t *testing.T) {
 	}
 	testutil.Must(provision.Create(cluster, directory))
 	startPeer := func(member config.Member) *Network {
-		peer := loadNetwork(directory, member.Name)
-		go func() { _ = peer.Server.Serve(listeners[member.Address]) }()
+		peer, listener := loadNetwork(directory, member.Name), listeners[member.Address]
+		go func() { _ = peer.Server.Serve(listener) }()
 		t.Cleanup(func() {
 			peer.Server.Close()
 			peer.CloseClients()
