@@ -226,6 +226,9 @@ func TestClientsKeepRunningThroughEveryChangeOfTheCA(t *testing.T) {
 
 	t.Log("The change is undone.")
 	c.installTrust(c.loadPublishedTrust())
+	waitForCondition(t, "the first CA reaches the reloaded mirrors again", func() bool {
+		return !slices.ContainsFunc([]string{"sequencer-1", "sequencer-2", "sequencer-3"}, func(name string) bool { return c.GetStatus(name).Outage != "" })
+	})
 	c.setNewShare(0)
 	c.revokeCurrentCertificate()
 	c.checkStage(oldCAID, 2)

@@ -169,8 +169,9 @@ func (d *stateDescriber) describeCluster(t *testing.T, cluster *testcluster.Clus
 	d.describeLog(t, sequencer, counts)
 	d.describeLog(t, cluster.GetNode("reader-1"), counts)
 	// Both clusters have further landmarks if the test runs at the end of an interval.
+	// The sequencer has the position of a shard if that shard's archive was suspended for a moment.
 	maps.DeleteFunc(counts, func(record string, _ int) bool {
-		return strings.HasPrefix(record, "sequencer: key E") && !strings.Contains(record, "[[1 1 1 ")
+		return strings.HasPrefix(record, "sequencer: key A of 4 bytes") || strings.HasPrefix(record, "sequencer: key E") && !strings.Contains(record, "[[1 1 1 ")
 	})
 	return counts
 }

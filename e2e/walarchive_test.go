@@ -77,16 +77,26 @@ func (r *archiveFaultRun) checkOutage(name, pattern string, inject func() (repai
 	r.restoreGroups(name)
 }
 
+// oldArchivePattern is the problem of an archive that is an intact prefix of the log. A leader that is elected during the suspension
+// cannot know that the archive had more, so it appends the missing entries to the same generation.
+const oldArchivePattern = "is old"
+
 // checkDataLoss injects a fault that the groups repair at once, by a new generation.
 func (r *archiveFaultRun) checkDataLoss(name, pattern string, inject func()) {
 	r.t.Helper()
 	before := r.waitUntilComplete()
 	r.load.TakeLongestGap()
 	inject()
+	hasLeaderChanged := map[string]bool{}
 	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
-		for group, leader := range r.waitUntilComplete() {
-			isNamed := regexp.MustCompile(pattern).MatchString(leader.WALArchive.LastProblem) || leader.Name != before[group].Name
-			if leader.WALArchive.Generation <= before[group].WALArchive.Generation || !isNamed {
+		leaders := r.waitUntilComplete()
+		for group, leader := range leaders {
+			hasLeaderChanged[group] = hasLeaderChanged[group] || leader.Name != before[group].Name
+		}
+		for group, leader := range leaders {
+			isNamed := regexp.MustCompile(pattern).MatchString(leader.WALArchive.LastProblem) || hasLeaderChanged[group]
+			isContinued := pattern == oldArchivePattern && hasLeaderChanged[group] && leader.WALArchive.Index > before[group].WALArchive.Index
+			if leader.WALArchive.Generation <= before[group].WALArchive.Generation && !isContinued || !isNamed {
 				return fmt.Errorf("%s: the archive of %s is %+v, expected a new generation because of %q", name, group, *leader.WALArchive, pattern)
 			}
 		}
@@ -166,7 +176,7 @@ func (r *archiveFaultRun) checkCommonFaults(storeName string) {
 
 	oldObjects := r.store.readObjects()
 	r.load.WaitForProgress()
-	r.checkDataLoss("old", "is old", func() { r.setObjects(oldObjects) })
+	r.checkDataLoss("old", oldArchivePattern, func() { r.setObjects(oldObjects) })
 	r.checkDataLoss("empty", "is empty", func() { r.setObjects(nil) })
 	for _, kind := range []string{"/blob/", "/log/"} {
 		r.checkDataLoss("corrupt "+kind, "corrupt|damaged", func() {

@@ -31,3 +31,13 @@ Finding the head is now two calls. A listing that succeeds proves that the store
 - Two copies that both get no response within 1.8 s both suspend. So does a copy that starts from disks of a suspended group whose originals were not paused.
 - A pause that neither clock shows leaves only the 1.8 s, of which a dead connection takes 1.4 s.
 - If the copy that has won a suspension is discarded before the archive has caught up, its last commands are lost. The other side then waits for an operator.
+  With a latency of 0.7 s on real processes, the copies suspended, were stopped, and an override on the originals lost 28 accounts. No rule can keep such an archive complete and also serve orders in time.
+
+## Orders beside a slow fsync
+One order a second, on a busy machine. All 20 orders of each run finished within 10 s.
+
+| fsync | Median | Archive |
+|---|---|---|
+| 0.1 s | 1.0 s | complete |
+| 0.3 s | 2.9 s | suspended after about half of the run |
+| 0.5, 1 and 2.5 s | 0.1 s | suspended |

@@ -16,6 +16,9 @@ The first four were rejected by reasoning, not built.
 A round advises `recover` only if no peer has the entry and the archive has given a final answer. An override ends the wait through its number, which is a term above the head.
 An override on a replica that had joined used to be a separate path without a replay. It now leaves the group and repeats the restart rule.
 
+An unreadable head counts only within the generation of the replica's own log. The first version stored any, and an independent test (model-labelled) then stopped an intact group
+for good with another CA's object, whose name nothing authenticates. `TestUnreadableObjectOfAnUnknownGenerationIsNotRemembered` covers that.
+
 **`recover`** decides by one measure of progress instead of a list of states: a replica is stalled once it has not been ready, copied data, or changed its term or applied index for 6 s.
 The first version measured only the replica that got the command. `TestReplaySeeds` then found an override 40 ms before an election, on a replica that had waited for two replaying peers.
 

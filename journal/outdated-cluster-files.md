@@ -21,6 +21,7 @@ A poll every 2 s drives the status and the eligibility to lead, on which no answ
 - A frontend can send orders to a shard before any replica has reloaded, so each query carries the caller's number of order shards, and the replicas keep the highest.
 - Counting standby shards too was the first draft. It would have failed orders lists and renewals at a limit on every frontend that had yet to reload.
 - Without a majority of the first shard, one of a sequencer is enough after up to 1 s. Otherwise no key compromise could be confirmed while that shard is down.
+- A frontend [calls a silent replica through other frontends](fixes/operation/topology-query-not-relayed.md).
 
 **Cost.** One round trip for each newly blocked key, a rejection at a rate limit, the last page of an orders list, and a 404 for an unknown shard or issuer. None for an order that succeeds.
 Each frontend and replica makes 6 small calls every 2 s, and 3 more for each further active CA.

@@ -111,6 +111,45 @@ func TestWindowKeepsTheCapacityOfAnOverloadedBackend(t *testing.T) {
 	}
 }
 
+func TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds(t *testing.T) {
+	// runCallers keeps callerCount calls with the given latency and result in progress, and returns the last size.
+	runCallers := func(window *Window, callerCount int, duration, latency time.Duration, result CallResult) int {
+		var callers sync.WaitGroup
+		endTime := time.Now().Add(duration)
+		for range callerCount {
+			callers.Go(func() {
+				for time.Now().Before(endTime) {
+					if !window.Acquire(Client{}, 1, time.Until(endTime)) {
+						time.Sleep(10 * time.Millisecond)
+						continue
+					}
+					startTime := time.Now()
+					time.Sleep(latency)
+					window.Release(startTime, result)
+				}
+			})
+		}
+		callers.Wait()
+		return int(window.size)
+	}
+	for name, test := range map[string]struct {
+		callerCount int
+		result      CallResult
+	}{"waiting calls": {2 * initialWindowSize, CallCompleted}, "failures": {minWindowSize, CallFailed}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				window := NewWindow()
+				if size := runCallers(window, test.callerCount, 20*time.Second, 2*time.Second, test.result); size > initialWindowSize/8 {
+					t.Errorf("the size is %d under congestion, expected at most %d", size, initialWindowSize/8)
+				}
+				if size := runCallers(window, initialWindowSize, 3*time.Second, 20*time.Millisecond, CallCompleted); size < initialWindowSize/2 {
+					t.Errorf("the size is %d after 3 s without congestion, expected at least %d", size, initialWindowSize/2)
+				}
+			})
+		})
+	}
+}
+
 func TestWindowRecoversFromAStall(t *testing.T) {
 	for stall, allowsRejections := range map[time.Duration]bool{1500 * time.Millisecond: false, 20 * time.Second: true} {
 		runWithBackend(t, stall.String(), func(t *testing.T, backend *modelBackend, orders *sync.WaitGroup) {

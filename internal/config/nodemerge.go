@@ -75,12 +75,16 @@ func mergeMirroredCAs(edited, previous, next []MirroredCA, isCertificateOf Certi
 				return isMatch
 			})
 		}
+		if editedIndex < 0 && previousIndex >= 0 {
+			editedIndex = findUnreadableEntry(edited, previous, previousIndex, isCertificateOf)
+		}
 		switch {
 		case editedIndex >= 0 && previousIndex >= 0:
 			applyDifferences(reflect.ValueOf(&edited[editedIndex]).Elem(), reflect.ValueOf(previous[previousIndex]), reflect.ValueOf(ca))
 		case editedIndex >= 0:
 		case previousIndex >= 0 && readErr != nil:
-			return nil, fmt.Errorf("mirror.cas has no entry for %s, and another entry may be that CA's: %w", ca.CertificateFile, readErr)
+			return nil, fmt.Errorf("mirror.cas has no entry for %s, and another entry may be that CA's: %w; copy that certificate to this machine, "+
+				"or list the CA's log URL in the urls of its entry only", ca.CertificateFile, readErr)
 		case previousIndex < 0 && slices.ContainsFunc(edited, hasFileName):
 			return nil, fmt.Errorf("mirror.cas has an entry with certificate_file = %q for another CA; rename that file", ca.CertificateFile)
 		case previousIndex < 0:
@@ -88,4 +92,24 @@ func mergeMirroredCAs(edited, previous, next []MirroredCA, isCertificateOf Certi
 		}
 	}
 	return edited, nil
+}
+
+// findUnreadableEntry returns the index of the only entry of edited that has an unreadable certificate, such as one on the mirror's
+// machine, and a URL that previous lists only for the CA at previousIndex. Otherwise it returns -1.
+func findUnreadableEntry(edited, previous []MirroredCA, previousIndex int, isCertificateOf CertificateMatcher) int {
+	ca, otherCAs := previous[previousIndex], slices.Concat(previous[:previousIndex], previous[previousIndex+1:])
+	identifiesCA := func(url string) bool {
+		return slices.Contains(ca.URLs, url) && !slices.ContainsFunc(otherCAs, func(other MirroredCA) bool { return slices.Contains(other.URLs, url) })
+	}
+	foundIndex := -1
+	for index, entry := range edited {
+		if _, err := isCertificateOf(entry.CertificateFile, ca.CertificateFile); err == nil || !slices.ContainsFunc(entry.URLs, identifiesCA) {
+			continue
+		}
+		if foundIndex >= 0 {
+			return -1
+		}
+		foundIndex = index
+	}
+	return foundIndex
 }

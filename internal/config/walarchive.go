@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
@@ -20,6 +21,8 @@ type WALArchive struct {
 	// Groups, if empty, means all groups that no other entry names.
 	Groups []string `toml:"groups,omitempty"`
 	S3     Bucket   `toml:"s3,omitzero,inline"`
+	// MaxLatency is that of a call, above which a group suspends the store. 0 means the default.
+	MaxLatency Duration `toml:"max_latency,omitzero"`
 }
 
 // Bucket locates objects in S3-compatible storage.
@@ -49,8 +52,9 @@ func (b Bucket) check(problems *checker, key string) {
 // WALStore is where a group keeps its WAL archive. It is comparable.
 type WALStore struct {
 	// NodeName is empty for a bucket.
-	NodeName string
-	Bucket   Bucket
+	NodeName   string
+	Bucket     Bucket
+	MaxLatency time.Duration
 }
 
 // FindWALArchive returns the store of a Raft group, if it has one.
@@ -64,10 +68,10 @@ func (c *Cluster) FindWALArchive(group string) (store WALStore, found bool) {
 	}
 	for _, member := range c.listWALArchiveNodes() {
 		if member.Number == index+1 {
-			return WALStore{NodeName: member.Name}, true
+			return WALStore{NodeName: member.Name, MaxLatency: c.WALArchives[index].MaxLatency.Duration}, true
 		}
 	}
-	return WALStore{Bucket: c.WALArchives[index].S3}, true
+	return WALStore{Bucket: c.WALArchives[index].S3, MaxLatency: c.WALArchives[index].MaxLatency.Duration}, true
 }
 
 // listWALArchiveNodes omits buckets, which keep their position in the numbering.
@@ -151,6 +155,7 @@ func checkWALArchives(problems *checker, c *Cluster) {
 	owners := map[string]string{} // the key of the entry of each group, and of the default entry under ""
 	for index, archive := range c.WALArchives {
 		key := fmt.Sprintf("wal_archives[%d]", index+1)
+		problems.require(archive.MaxLatency.Duration >= 0, key+".max_latency", archive.MaxLatency.String(), "a positive duration")
 		switch isBucket := archive.S3 != (Bucket{}); {
 		case isBucket && archive.Machine == Machine{}:
 			archive.S3.check(problems, key+".s3")

@@ -88,18 +88,23 @@ func TestDivertedOrderHasNoSeparateAllowanceOnceItsShardHasReturned(t *testing.T
 	checkProblem(t, node.finalize(owner, second, generateKey()), acme.RateLimited)
 }
 
+// findMovedName returns a name below domain that selects the second of 2 shards, and the third of 3.
+func findMovedName(prefix, domain string) string {
+	for index := 0; ; index++ {
+		name := fmt.Sprint(prefix, index, ".", domain)
+		if placement := shardapi.PlaceByName(acme.Identifier{Value: name}); placement.SelectShard(2) == 1 && placement.SelectShard(3) == 2 {
+			return name
+		}
+	}
+}
+
 // startNodeWithMovedName returns a frontend with limits of 2, and a name whose certificate is on the second shard, but that selects the third.
 func startNodeWithMovedName(t *testing.T) (node *testNode, owner *acmeclient.Account, name string) {
 	node = startLoneNode(t, 3, func(limits *quota.Limits) {
 		limits.CertificatesPerDomain = quota.Limit{Count: 2, PeriodHours: 24}
 		limits.OrdersPerAccount = limits.CertificatesPerDomain
 	})
-	for index := 0; ; index++ {
-		name = fmt.Sprint("a", index, ".site.test")
-		if placement := shardapi.PlaceByName(acme.Identifier{Value: name}); placement.SelectShard(2) == 1 && placement.SelectShard(3) == 2 {
-			break
-		}
-	}
+	name = findMovedName("a", "site.test")
 	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
 	owner = node.registerAccount(generateKey())
 	node.obtain(owner, name)
@@ -127,6 +132,87 @@ func TestRenewalIsNotChargedWhileItsFormerShardFails(t *testing.T) {
 		node.complete(owner, order)
 		node.obtain(owner, "new.site.test")
 	})
+}
+
+func TestKnownIssueOutageOfAFormerShardDoublesALimit(t *testing.T) {
+	node, owner, _ := startNodeWithMovedName(t) // The counters are on the first shard, which never fails.
+	node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
+	index, certificateCount := 0, 0
+	for _, caller := range []rpc.Caller{unavailableCaller{}, node.shards[1]} {
+		node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{node.shards[0], caller, node.shards[2]} })
+		node.waitForSecondShard(caller == unavailableCaller{})
+		for range 2 {
+			name := findMovedName(fmt.Sprint("b", index, "-"), "other.test")
+			if index++; node.postOrder(owner, newOrderRequest(name)) == nil {
+				node.obtain(owner, name)
+				certificateCount++
+			}
+		}
+	}
+	var violation error
+	if certificateCount > 2 {
+		violation = fmt.Errorf("the domain has %d certificates under a limit of 2", certificateCount)
+	}
+	testutil.ExpectFailure(t, violation, "the domain has 4 certificates under a limit of 2")
+}
+
+func TestKnownIssueOutagesOfTwoShardsTripleALimit(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
+	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
+	owners := []*acmeclient.Account{node.registerAccount(node.generateKeyOnShard(0)), node.registerAccount(node.generateKeyOnShard(1))}
+	certificateCount := 0
+	for phase, shards := range [][]rpc.Caller{{node.shards[0], unavailableCaller{}}, {unavailableCaller{}, node.shards[1]}, {node.shards[0], node.shards[1]}} {
+		node.changeSettings(func(settings *Settings) { settings.Shards = shards })
+		testutil.WaitUntil(t, time.Minute, func() error {
+			for number, caller := range shards {
+				if isDown := node.view.Load().Routes[number].IsDown(); isDown != (caller == unavailableCaller{}) {
+					return fmt.Errorf("IsDown is %t for shard %d", isDown, number)
+				}
+			}
+			return nil
+		})
+		workingShard := uint16(phase % 2)
+		for index := range 2 { // The second order exceeds the allowance of the phase.
+			owner, name := owners[workingShard], node.findName(fmt.Sprint("a", phase, "-", index, "-"), 1-workingShard)
+			if node.postOrder(owner, newOrderRequest(name)) == nil {
+				order := node.prepareOrder(owner, name)
+				testutil.RequireNoError(t, node.finalize(owner, order, node.generateKeyOnShard(workingShard)))
+				node.waitForOrder(order, acme.StatusValid)
+				certificateCount++
+			}
+		}
+	}
+	var violation error
+	if certificateCount > 2 {
+		violation = fmt.Errorf("the domain has %d certificates under a limit of 1", certificateCount)
+	}
+	testutil.ExpectFailure(t, violation, "the domain has 3 certificates under a limit of 1")
+}
+
+func TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.AccountShardCount, settings.Shards[1] = 1, unavailableCaller{}
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
+	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
+	node.waitForSecondShard(true)
+	owner := node.registerAccount(generateKey())
+	accountID := testutil.Must(shardapi.ParseAccountReference(owner.URL))
+	identifier := acme.Identifier{Type: acme.IdentifierDNS}
+	for index := 0; index == 0 || shardapi.PlaceByName(identifier).SelectShard(2) != 0 || shardapi.PlaceByAccount(accountID, identifier).SelectShard(2) != 1; index++ {
+		identifier.Value = fmt.Sprint("a", index, ".site.test")
+	}
+	node.obtain(owner, identifier.Value)
+	node.setSecondShard(node.shards[1])
+	node.waitForSecondShard(false)
+	var violation error
+	if name := node.findName("b", 0); node.postOrder(owner, newOrderRequest(name)) == nil {
+		node.obtain(owner, name)
+		violation = errors.New("the domain has 2 certificates under a limit of 1")
+	}
+	testutil.ExpectFailure(t, violation, "the domain has 2 certificates under a limit of 1")
 }
 
 func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
@@ -160,6 +246,20 @@ func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	node.setSecondShard(rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
 	checkProblem(t, node.postOrder(owner, newReplacement(old, node.findName("a", 1), kept)), acme.ServerInternal)
 	node.createOrder(owner, newReplacement(old, kept))
+}
+
+func TestKnownIssueReplacementFailsWhileTheShardOfItsCertificateIsDown(t *testing.T) {
+	node := startLoneNode(t, 2, func(*quota.Limits) {})
+	owner, name := node.registerAccount(generateKey()), node.findName("a", 1)
+	certificateID := node.obtain(owner, name)
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	node.createOrder(owner, newOrderRequest(name)) // Without replaces, the renewal is diverted to the first shard.
+	violation := node.postOrder(owner, newReplacement(certificateID, name))
+	if problem, ok := errors.AsType[*acme.Problem](violation); ok {
+		violation = fmt.Errorf("the renewal has status %d: %s", problem.Status, problem.Detail)
+	}
+	testutil.ExpectFailure(t, violation, "the renewal has status 503: a part of the service is unavailable; retry later")
 }
 
 func TestResumedCheckFailsOnceItsLimitIsReached(t *testing.T) {
@@ -245,7 +345,7 @@ func TestDeadShardOfACounterStopsNoOrderAndAllowsOneMoreBurst(t *testing.T) {
 	})
 	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
 	owner := node.registerAccount(node.generateKeyOnShard(0))
-	// A shard that has never responded may have a precedent of any name, which would select the separate allowance.
+	// TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit has the case without this wait.
 	testutil.WaitUntil(t, time.Minute, func() error {
 		if node.view.Load().Routes[1].MayHaveOrdersPlacedByAccount() {
 			return errors.New("the second shard has not responded to a probe")

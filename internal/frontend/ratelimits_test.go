@@ -270,6 +270,61 @@ func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
 	node.complete(owner, order)
 }
 
+func TestFinalizationThatALimitHasRejectedIssuesNothingLater(t *testing.T) {
+	node := startLoneNode(t, 1, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	order := node.prepareOrder(owner, "a.site.test")
+	node.obtain(owner, "b.site.test")
+	released := make(chan struct{})
+	node.setValidator(scriptedValidator{checkCAA: func() { <-released }})
+	checkProblem(t, node.finalize(owner, order, generateKey()), acme.RateLimited)
+	node.changeSettings(func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 100 })
+	close(released)
+	time.Sleep(time.Second)
+	reply := testutil.Must(shardapi.GetOrder.Call(node.view.GetShard(0), &shardapi.OrderRequest{ID: getOrderID(order)}, time.Minute))
+	if status := reply.State.CurrentStatus(); status != acme.StatusReady {
+		t.Errorf("the order is %s, expected ready", status)
+	}
+}
+
+// finalizeWithoutTimeout has a start time that keeps the long poll from ending before the CAA check.
+func (n *testNode) finalizeWithoutTimeout(accountURL string, id shardapi.OrderID, name string) error {
+	ctx := &call.Context{StartTime: time.Now().Add(time.Minute), AccountID: new(testutil.Must(shardapi.ParseAccountReference(accountURL))), Admission: n.controller}
+	csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{name}}, generateKey()))
+	_, err := n.orderHandler.service.Finalize(ctx, testutil.Must(n.store.FetchByReference(accountURL)), id, base64.RawURLEncoding.EncodeToString(csr))
+	return err
+}
+
+func TestKnownIssueDelayedStartKeepsTheKeyOfARejectedFinalization(t *testing.T) {
+	first, second := startNodes(t, 2, func(settings *Settings) {
+		settings.AccountShardCount = 1 // The counters are on the first shard.
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
+	owner, name := first.registerAccount(generateKey()), first.findName("a", 1)
+	id, other := getOrderID(first.prepareOrder(owner, name)), second.prepareOrder(owner, "b.site.test")
+	sent, released, stored := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	first.shards[1].interceptOnce(shardapi.FinalizeOrder.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		defer close(stored)
+		close(sent)
+		<-released
+		return forward()
+	})
+	first.setValidator(scriptedValidator{checkCAA: func() {
+		<-sent
+		if err := second.finalize(owner, other, generateKey()); err != nil {
+			t.Error(err)
+		}
+	}})
+	err := first.finalizeWithoutTimeout(owner.URL, id, name)
+	close(released)
+	<-stored
+	var violation error
+	if status := testutil.Must(shardapi.GetOrder.Call(second.view.GetShard(1), &shardapi.OrderRequest{ID: id}, time.Minute)).State.CurrentStatus(); err != nil && status != acme.StatusReady {
+		violation = fmt.Errorf("the order is %s after a response with status %d", status, toProblem(err).Status)
+	}
+	testutil.ExpectFailure(t, violation, "the order is processing after a response with status 429")
+}
+
 func TestSlowFinalizationBeyondALimitKeepsItsOrder(t *testing.T) {
 	for expectedStatus, isReachedBeforeRequest := range map[acme.Status]bool{acme.StatusReady: true, acme.StatusProcessing: false} {
 		t.Run(string(expectedStatus), func(t *testing.T) {
@@ -293,14 +348,17 @@ func TestSlowFinalizationBeyondALimitKeepsItsOrder(t *testing.T) {
 					t.Error(err)
 				}
 			}})
-			// The start time keeps the long poll from ending before the check.
-			ctx := &call.Context{StartTime: time.Now().Add(time.Minute), AccountID: new(testutil.Must(shardapi.ParseAccountReference(owner.URL))), Admission: first.controller}
-			csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.site.test"}}, generateKey()))
-			signer := testutil.Must(first.store.FetchByReference(owner.URL))
-			_, err := first.orderHandler.service.Finalize(ctx, signer, getOrderID(order), base64.RawURLEncoding.EncodeToString(csr))
+			err := first.finalizeWithoutTimeout(owner.URL, getOrderID(order), "a.site.test")
+			if status := getStatus(); status != expectedStatus {
+				t.Errorf("the order is %s, expected %s", status, expectedStatus)
+			}
+			if !isReachedBeforeRequest { // The order keeps its key, so a rejection would be wrong.
+				testutil.RequireNoError(t, err)
+				return
+			}
 			checkProblem(t, err, acme.RateLimited)
-			if seconds, status := toProblem(err).RetryAfterSeconds, getStatus(); seconds == 0 || status != expectedStatus {
-				t.Errorf("Retry-After is %d and the order is %s, expected a delay and %s", seconds, status, expectedStatus)
+			if toProblem(err).RetryAfterSeconds == 0 {
+				t.Error("the rejection has no Retry-After")
 			}
 		})
 	}

@@ -132,3 +132,20 @@ func TestFinalizationContinuesAfterASuspension(t *testing.T) {
 		t.Errorf("the order is %s with the problem %v, expected valid", polled.Status, polled.Error)
 	}
 }
+
+// The certificate may still be issued, so the response must not be a rejection.
+func TestFinalizationThatMeetsASuspensionIsProcessing(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner := node.registerAccount(generateKey())
+	order := node.prepareOrder(owner, "a.test")
+	node.setValidator(scriptedValidator{checkCAA: sync.OnceFunc(func() {
+		if err := node.setSuspended(owner, true); err != nil {
+			t.Error(err)
+		}
+	})})
+	testutil.RequireNoError(t, node.finalize(owner, order, generateKey()))
+	reply := testutil.Must(shardapi.GetOrder.Call(node.view.GetShard(0), &shardapi.OrderRequest{ID: getOrderID(order)}, time.Minute))
+	if stage := reply.State.Finalization.Stage; stage != shardapi.FinalizationStarted {
+		t.Errorf("the finalization has the stage %v, expected FinalizationStarted", stage)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/rpc"
@@ -131,13 +132,58 @@ func TestOnlyACAWithAShareConfirmsTheBlockedKeys(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, node.CheckBlockedKeys)
 }
 
-func TestRetirementGivesNoCAAShare(t *testing.T) {
-	first, _ := startNodes(t, 1, addFurtherCAs)
-	settings, config := first.view.Load().Settings, first.config
-	settings.CAs = []CA{{ID: firstCAID, IsRetired: true}, {ID: secondCAID, Sequencer: settings.CAs[0].Sequencer, Readers: settings.CAs[0].Readers}}
+// newCAWithEntries returns an active CA whose sequencer reports issuedCount entries.
+func newCAWithEntries(id mtc.TrustAnchorID, readers rpc.Caller, issuedCount uint64) CA {
+	sequencer := rpc.NewMux()
+	sequencerapi.GetHead.Handle(sequencer, func(_ *sequencerapi.HeadRequest, reply func(*sequencerapi.Head, error)) {
+		reply(&sequencerapi.Head{Logs: []sequencerapi.LogHead{{Size: issuedCount}}}, nil)
+	})
+	return CA{ID: id, Sequencer: rpc.LocalCaller{Mux: sequencer, Role: rpc.RoleFrontend}, Readers: readers}
+}
+
+// startFrontendWithCAs returns a new frontend with the configuration of n, except for cas.
+func (n *testNode) startFrontendWithCAs(cas ...CA) *Frontend {
+	settings, config := n.view.Load().Settings, n.config
+	settings.CAs = cas
 	config.Mux, config.Registerer = rpc.NewMux(), prometheus.NewRegistry()
 	restarted := testutil.Must(New(config, settings))
-	defer restarted.Close()
+	n.t.Cleanup(func() { restarted.Close() })
+	return restarted
+}
+
+// startAfterRetirement returns a frontend without shares whose first CA is retired, and whose second has issuedCount entries.
+func startAfterRetirement(t *testing.T, issuedCount uint64) *Frontend {
+	first, _ := startNodes(t, 1, addFurtherCAs)
+	return first.startFrontendWithCAs(CA{ID: firstCAID, IsRetired: true}, newCAWithEntries(secondCAID, first.view.Load().CAs[0].Readers, issuedCount))
+}
+
+func TestKnownIssueActivationMovesAnImplicitShare(t *testing.T) {
+	node, _ := startNodes(t, 1, addFurtherCAs)
+	readers := node.view.Load().CAs[0].Readers
+	retired, issuing := CA{ID: firstCAID, IsRetired: true}, newCAWithEntries(secondCAID, readers, 1)
+	running := node.startFrontendWithCAs(retired, CA{ID: reserveCAID}, issuing)
+	testutil.WaitUntil(t, time.Minute, running.CheckShares)
+
+	settings := running.view.Load().Settings
+	settings.CAs = []CA{retired, newCAWithEntries(reserveCAID, readers, 0), issuing}
+	testutil.RequireNoError(t, running.Reload(settings))
+	restarted := node.startFrontendWithCAs(settings.CAs...)
+	time.Sleep(2 * time.Second) // The frontend asks the first active CA for its size twice a second.
+	var violation error
+	expected, runningIDs, restartedIDs := []mtc.TrustAnchorID{secondCAID}, running.ListIssuingCAs(), restarted.ListIssuingCAs()
+	if !slices.Equal(runningIDs, expected) || !slices.Equal(restartedIDs, expected) {
+		violation = fmt.Errorf("the issuing CAs are %v on the running frontend and %v on the restarted one, expected %v", runningIDs, restartedIDs, expected)
+	}
+	testutil.ExpectFailure(t, violation, `the issuing CAs are \[32473\.4\] on the running frontend and \[\] on the restarted one, expected \[32473\.3\]`)
+}
+
+func TestCAThatHasIssuedWithoutSharesKeepsTheNames(t *testing.T) {
+	testutil.WaitUntil(t, time.Minute, startAfterRetirement(t, 1).CheckShares)
+}
+
+func TestRetirementGivesNoCAAShare(t *testing.T) {
+	restarted := startAfterRetirement(t, 0)
+	time.Sleep(2 * time.Second) // The frontend asks the second CA for its size twice a second.
 	if ca, err := restarted.view.SelectIssuer(restarted.view.Load(), acme.Identifier{Value: "a.test"}); err == nil || restarted.CheckShares() == nil {
 		t.Errorf("the issuer is %+v, expected an error", ca)
 	}

@@ -264,6 +264,11 @@ func (v *logView) checkServing() error {
 	return v.checkCurrent()
 }
 
+// isConfirmedUnused reports whether neither the mirror nor a peer quorum has a checkpoint. A CA without its sequencer cannot confirm that.
+func (v *logView) isConfirmedUnused() bool {
+	return errors.Is(v.minimumSizeError, errConfirmedByPeers) && v.failure == nil && v.getPendingSize() == 0
+}
+
 // checkCurrent returns nil if cosigned is the latest checkpoint that the mirror has ever signed,
 // and the mirror stores its entries.
 func (v *logView) checkCurrent() error {

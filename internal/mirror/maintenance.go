@@ -179,7 +179,9 @@ func (s MaintainedStore) TolerateCorruption(segmentCount uint64) {
 
 // listBlockingSegments returns the corrupt segments that must be repaired before the mirror signs.
 func (s *storage) listBlockingSegments() []uint64 {
-	return slices.DeleteFunc(s.store.Repairer.CorruptSegments(), func(number uint64) bool { return number < s.toleratedCount.Load() })
+	return slices.DeleteFunc(s.store.Repairer.CorruptSegments(), func(number uint64) bool {
+		return number < s.toleratedCount.Load() || s.store.Repairer.IsSuspected(number) // No certificate depends on the archive.
+	})
 }
 
 // isExpired reports whether the error of a read concerns only entries that the mirror need not store.

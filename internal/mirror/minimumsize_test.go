@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestRestartedMirrorSignsNothingBelowMinimumSize(t *testing.T) {
@@ -300,4 +301,18 @@ func TestRestartBeforeTheFirstPublishedCheckpointNeedsNoOperator(t *testing.T) {
 		cluster.Run(time.Minute)
 		c.requireCosignature(c.addEntries(0, 100), 100)
 	}
+}
+
+func TestUnusedLogWithoutAMinimumSizeKeepsTheMirrorReady(t *testing.T) {
+	cluster := startCluster(t, 100, 3)
+	cluster.Certify(100)
+	restarted, unusedOrigin := cluster.Mirrors[0], mtc.LogOrigin(cluster.Log.Signer.ID(), 2)
+	restarted.Configure = func(config *mirror.Config) {
+		unused := config.Logs[0]
+		unused.Origin, unused.Sources = unusedOrigin, unused.Peers[:1] // A mirror has no /sealed-size.
+		config.Logs = append(config.Logs, unused)
+	}
+	restarted.Restart(restarted.Disk)
+	restarted.WaitUntilReady()
+	requireStatus(t, restarted.GetOfLog(unusedOrigin, "/ready"), http.StatusServiceUnavailable, "waiting")
 }

@@ -130,7 +130,7 @@ func (m *Mirror) Close() error {
 
 // Status is the state of a mirror.
 type Status struct {
-	// Ready means that the mirror cosigns, or serves if they are frozen, all logs of at least one CA. One CA's outage does not take it out of service for the others.
+	// Ready means that the mirror cosigns, or serves if they are frozen, all logs in use of at least one CA. One CA's outage does not take it out of service for the others.
 	Ready bool `json:"-"`
 	// Reason has that of one log for each CA of which the mirror does not cosign all.
 	Reason string      `json:"-"`
@@ -153,13 +153,21 @@ func (m *Mirror) Status() Status {
 	var status Status
 	var reasons []string
 	hasProblem := make(map[mtc.TrustAnchorID]bool) // by CA
-	for _, log := range m.listLogs() {
+	hasReadyLog := make(map[mtc.TrustAnchorID]bool)
+	logs := m.listLogs()
+	for _, log := range logs {
 		logStatus, caID := log.getStatus(), log.Verifier.ID()
+		status.Logs, hasReadyLog[caID] = append(status.Logs, logStatus), hasReadyLog[caID] || logStatus.Reason == ""
+	}
+	for index, log := range logs {
+		logStatus, caID := status.Logs[index], log.Verifier.ID()
+		if hasReadyLog[caID] && logStatus.Reason != "" && log.view.Load().isConfirmedUnused() {
+			continue
+		}
 		if !hasProblem[caID] && logStatus.Reason != "" {
 			reasons = append(reasons, logStatus.Origin+": "+logStatus.Reason)
 		}
 		hasProblem[caID] = hasProblem[caID] || logStatus.Reason != ""
-		status.Logs = append(status.Logs, logStatus)
 	}
 	status.Ready = len(reasons) < len(hasProblem)
 	status.Reason = strings.Join(reasons, "; ")

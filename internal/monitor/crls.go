@@ -51,7 +51,7 @@ func (a *statementAuditor) checkCRLs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if serial, found := findMissingSerial(&crls.serials, a.list.Serials, a.list.Expired); found && crls.maxNumber < a.list.Number {
+	if serial, found := findMissingSerial(&crls.serials, a.list.Serials, a.list.Expired, a.list.Ranges...); found && crls.maxNumber < a.list.Number {
 		return &problem{kind: KindInvalidRevocations, err: fmt.Errorf("a CRL revokes %s, but the later revocation list %d does not", serial.Describe(), a.list.Number)}
 	}
 	for _, list := range []*signedList{a.list, a.crls.earlierList} {

@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 // storedState is the unverified state of one CA, which need not be trusted any more. It is empty if it is missing or corrupt.
@@ -85,12 +86,23 @@ func (s storedStates) selectDirectory(id mtc.TrustAnchorID, isFirst bool) string
 	return subdirectory
 }
 
-// findOptionDirectory returns the directory of the CA that an option belongs to: the one whose state has it, or else firstDirectory.
-func (s storedStates) findOptionDirectory(firstDirectory string, hasOption func(*state) bool) string {
+// hasRetiredCAWithoutOptions reports whether an earlier release, which stored no options, has audited a CA that is missing from cas.
+func (s storedStates) hasRetiredCAWithoutOptions(cas []*verify.Policy) bool {
+	return slices.ContainsFunc(s, func(stored *storedState) bool {
+		origin := stored.findOrigin()
+		return stored.CAID == "" && origin != "" && !slices.ContainsFunc(cas, func(policy *verify.Policy) bool {
+			_, err := mtc.ParseLogNumber(policy.CA().ID, origin)
+			return err == nil
+		})
+	})
+}
+
+// findOptionDirectory returns the directory of the CA that an option belongs to: the one whose state has it, or else defaultDirectory.
+func (s storedStates) findOptionDirectory(defaultDirectory string, hasOption func(*state) bool) string {
 	for _, stored := range s {
 		if hasOption(&stored.state) {
 			return stored.directory
 		}
 	}
-	return firstDirectory
+	return defaultDirectory
 }

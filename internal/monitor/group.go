@@ -12,9 +12,11 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/verify"
 )
 
-// reserveProbeTimeout bounds the wait for the sources of a reserve CA, whose URL may lead nowhere.
+// reserveProbeTimeout bounds the wait for the sources of a reserve or retired CA, whose URL may lead nowhere.
 const reserveProbeTimeout = 5 * time.Second
 
 // Group has a monitor for each CA of a trust configuration. That of a reserve CA starts once it serves a revocation list, or any source has a checkpoint of it.
@@ -22,7 +24,8 @@ type Group []*Monitor
 
 // NewGroup takes LogURL and StartIndex for the first CA of config.Policy, unless the state shows that the same value was used
 // for another CA: an unchanged command line must not pass them on to the successor of a retired CA. Every other CA is followed
-// from its first entry, at the prefix URL in its certificate.
+// from its first entry, at the prefix URL in its certificate. If a retired CA's state does not show its LogURL, the first CA
+// gets a new LogURL only once that serves one of its checkpoints.
 func NewGroup(first Config) (group Group, _ error) {
 	states, err := readStoredStates(first.StateDirectory)
 	if err != nil {
@@ -30,7 +33,10 @@ func NewGroup(first Config) (group Group, _ error) {
 	}
 	cas := first.Policy.ListCAs()
 	firstDirectory := states.selectDirectory(cas[0].CA().ID, true)
-	urlDirectory := states.findOptionDirectory(firstDirectory, func(s *state) bool { return s.LogURLHash == hashURL(first.LogURL) })
+	urlDirectory := states.findOptionDirectory("", func(s *state) bool { return s.LogURLHash == hashURL(first.LogURL) })
+	if urlDirectory == "" && (!states.hasRetiredCAWithoutOptions(cas) || len(cas[0].CA().PrefixURLs) == 0 || servesCA(first.LogURL, cas[0])) {
+		urlDirectory = firstDirectory
+	}
 	indexDirectory := states.findOptionDirectory(firstDirectory, func(s *state) bool { return s.hasStartIndex(first.StartIndex) })
 	var reportMutex sync.Mutex
 	for i, policy := range cas {
@@ -120,14 +126,26 @@ func (m *Monitor) isInUse(ctx context.Context) bool {
 	for _, followers := range m.sources {
 		probes.Go(func() {
 			for _, f := range followers {
-				signed, err := f.client.FetchCheckpoint(ctx)
-				if err == nil {
-					_, err = m.config.Policy.CAVerifier().VerifyCheckpoint(signed)
-				}
-				hasSignature.CompareAndSwap(false, err == nil)
+				hasSignature.CompareAndSwap(false, hasSignedCheckpoint(ctx, f.client, m.config.Policy))
 			}
 		})
 	}
 	probes.Wait()
 	return hasSignature.Load()
+}
+
+// servesCA reports whether logURL has a checkpoint of the CA of policy.
+func servesCA(logURL string, policy *verify.Policy) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), reserveProbeTimeout)
+	defer cancel()
+	client, err := logclient.New(logURL, nil)
+	return err == nil && hasSignedCheckpoint(ctx, client, policy)
+}
+
+func hasSignedCheckpoint(ctx context.Context, client *logclient.Client, policy *verify.Policy) bool {
+	signed, err := client.FetchCheckpoint(ctx)
+	if err == nil {
+		_, err = policy.CAVerifier().VerifyCheckpoint(signed)
+	}
+	return err == nil
 }

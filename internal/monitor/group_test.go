@@ -2,9 +2,15 @@ package monitor
 
 import (
 	"encoding/json/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,6 +64,50 @@ func (f *fixture) runGroupOnce() (certificateCount int) {
 	return certificateCount
 }
 
+// removeStoredOptions converts the first CA's state to the format of earlier releases.
+func (f *fixture) removeStoredOptions() {
+	stored := testutil.Must(loadState(f.config.StateDirectory, f.config.Policy))
+	stored.CAID, stored.LogURLHash, stored.StartIndex = "", mtc.Hash{}, 0
+	testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(f.config.StateDirectory, stateFileName), testutil.Must(json.Marshal(stored)), 0o644))
+}
+
+func TestLogURLOfAnEarlierReleasePassesOnlyToACAThatItServes(t *testing.T) {
+	f := newFixture(t)
+	further, server := f.ca.AddFurtherCA(true)
+	f.config.MirrorURLs = nil
+	f.runGroupOnce()
+	f.removeStoredOptions()
+	log := further.NewLog(1)
+	log.Grow(3, "watched.example", time.Now())
+	defaultURL := server.Publish(log, testlog.View{})
+	f.config.Policy = further.Policy
+	if count := f.runGroupOnce(); count != 3 {
+		t.Errorf("%d certificates of the successor were reported, expected 3", count)
+	}
+
+	var isAvailable atomic.Bool
+	target := testutil.Must(url.Parse(strings.TrimSuffix(defaultURL, "/1")))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isAvailable.Load() {
+			http.NotFound(w, r)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	f.config.LogURL = proxy.URL + "/1"
+	checkURL := func(expected string) {
+		t.Helper()
+		if actual := testutil.Must(NewGroup(f.config))[0].config.LogURL; actual != expected {
+			t.Errorf("the successor is followed at %s, expected %s", actual, expected)
+		}
+		f.runGroupOnce()
+	}
+	checkURL(defaultURL)
+	isAvailable.Store(true)
+	checkURL(f.config.LogURL)
+}
+
 func TestOptionsAndStateStayWithARetiredCA(t *testing.T) {
 	for _, name := range []string{"known reserve", "unknown successor", "state without an ID"} {
 		t.Run(name, func(t *testing.T) {
@@ -73,9 +123,8 @@ func TestOptionsAndStateStayWithARetiredCA(t *testing.T) {
 			log.Grow(600, "example", time.Now())
 			logURL := server.Publish(log, testlog.View{})
 			if name == "state without an ID" {
-				stored := testutil.Must(loadState(f.config.StateDirectory, f.config.Policy))
-				stored.CAID, stored.LogURLHash, stored.StartIndex, f.config.LogURL = "", mtc.Hash{}, 0, logURL
-				testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.config.StateDirectory, stateFileName), testutil.Must(json.Marshal(stored)), 0o644))
+				f.removeStoredOptions()
+				f.config.LogURL = logURL
 			}
 			f.config.Policy = further.Policy
 			for _, expected := range []int{3, 0} {

@@ -21,11 +21,13 @@ func compareRevocations(earlier, later *verify.RevocationList) error {
 	return nil
 }
 
-func findMissingSerial(expected, actual *verify.SerialSet, expired verify.ExpiredSizes) (_ mtc.Serial, found bool) {
+func findMissingSerial(expected, actual *verify.SerialSet, expired verify.ExpiredSizes, actualRanges ...mtc.SerialRange) (_ mtc.Serial, found bool) {
 	missing := expected.Subtract(actual)
 	missing.RemoveExpired(expired)
 	for serial := range missing.Backward() {
-		return serial, true
+		if !slices.ContainsFunc(actualRanges, func(revoked mtc.SerialRange) bool { return revoked.Contains(serial) }) {
+			return serial, true
+		}
 	}
 	return 0, false
 }

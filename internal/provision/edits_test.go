@@ -58,7 +58,20 @@ func TestRetirementFreezesOnlyTheRetiredCA(t *testing.T) {
 			m.CAs[0].CertificateFile = "../ca.pem"
 			slices.Reverse(m.CAs)
 		}, "ca-2.pem:false ../ca.pem:true", ""},
-		{"unreadable", func(m *config.MirrorSettings) { m.CAs[0].CertificateFile = "absent.pem" }, "absent.pem:false ca-2.pem:false", "no entry for ca.pem"},
+		{"unreadable", func(m *config.MirrorSettings) {
+			m.CAs[0].CertificateFile, m.CAs[1].CertificateFile = "absent.pem", "absent-2.pem"
+			slices.Reverse(m.CAs)
+		}, "absent-2.pem:false absent.pem:true", ""},
+		{"unreadable with another URL", func(m *config.MirrorSettings) {
+			m.CAs[0].CertificateFile, m.CAs[0].URLs = "absent.pem", []string{"http://other.test"}
+		}, "absent.pem:false ca-2.pem:false", "no entry for ca.pem"},
+		{"two unreadable with the same URL", func(m *config.MirrorSettings) {
+			m.CAs[0].CertificateFile, m.CAs[1].CertificateFile, m.CAs[1].URLs = "absent.pem", "absent-2.pem", m.CAs[0].URLs
+		}, "absent.pem:false absent-2.pem:false", "no entry for ca.pem"},
+		{"another CA with the same URL", func(m *config.MirrorSettings) {
+			m.CAs[1].URLs = m.CAs[0].URLs
+			m.CAs = m.CAs[1:]
+		}, "ca-2.pem:false", ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			directory, retired := createCluster(t, loadWithSecondCA(t, config.CAActive)), loadWithSecondCA(t, config.CAActive)
@@ -76,6 +89,19 @@ func TestRetirementFreezesOnlyTheRetiredCA(t *testing.T) {
 				t.Errorf("the mirror has the CAs %q, expected %q", actual, test.expectedCAs)
 			}
 		})
+	}
+}
+
+func TestUpdateChangesAnEntryWhoseCertificateIsOnlyOnTheMirror(t *testing.T) {
+	directory, path := createCluster(t, loadExample(t)), filepath.Join(t.TempDir(), "absent.pem")
+	editMirrorFile(t, directory, func(node *config.Node) { node.Mirror.CAs[0].CertificateFile = path })
+	for _, url := range []string{"http://first.test", "http://second.test"} {
+		cluster := loadExample(t)
+		cluster.Log.FallbackURLs = []string{url}
+		testutil.Must(Update(cluster, directory))
+		if cas := readMirrorFile(directory).Mirror.CAs; len(cas) != 1 || cas[0].CertificateFile != path || !slices.Contains(cas[0].URLs, url) {
+			t.Errorf("the mirror has the CAs %+v, expected one with %s and %s", cas, path, url)
+		}
 	}
 }
 

@@ -112,7 +112,7 @@ type archiveHealth struct {
 	// failedTicks is the time that calls have been pending or failing since the last append or check that succeeded.
 	failedTicks int
 	lastError   error
-	// excessLatency sums by how much recent calls exceeded maxArchiveLatency. isSlow is set from its maximum until it is 0.
+	// excessLatency sums by how much recent calls exceeded Limits.MaxArchiveLatency. isSlow is set from its maximum until it is 0.
 	excessLatency time.Duration
 	isSlow        bool
 	slowLatency   time.Duration // of the last call that exceeded it
@@ -122,7 +122,7 @@ type archiveHealth struct {
 	lastCause         string
 	highestGeneration uint64
 	// isReachable is the result of the last attempt to find the head. A follower makes those only during a suspension,
-	// or if it is preferred. hasSlowReads means that the last read has exceeded maxArchiveLatency.
+	// or if it is preferred. hasSlowReads means that the last read has exceeded Limits.MaxArchiveLatency.
 	isReachable, hasSlowReads bool
 }
 
@@ -193,14 +193,14 @@ func (a *archiver) advance() {
 			}
 		case s.archiveHealth.isSlow && !a.record.IsActive && a.ageTicks >= a.nextReadTicks:
 			a.nextReadTicks = a.ageTicks + replayIntervalTicks // As the followers measure it.
-			a.checkHead(func() { s.archiveHealth.hasSlowReads = a.getCallLatency() > maxArchiveLatency })
+			a.checkHead(func() { s.archiveHealth.hasSlowReads = a.getCallLatency() > s.config.Limits.MaxArchiveLatency })
 		case commitIndex >= a.nextIndex:
 			a.appendToArchive(commitIndex)
 		case (s.archiveHealth.isSlow || a.head.IsSuspended && a.record.IsActive) && s.tail.last.Index < a.nextIndex && a.proposeEmptyEntry():
 			// Only an append announces a suspension, withdraws that, or shows that it may end.
 		case a.awaitedCall > a.confirmedCall || a.callTicks >= archivePollTicks:
 			a.checkHead(func() {
-				s.archiveHealth.recordLatency(a.getCallLatency(), false)
+				s.archiveHealth.recordLatency(a.getCallLatency(), s.config.Limits.MaxArchiveLatency, false)
 				a.confirmHead()
 			})
 		}
@@ -300,7 +300,8 @@ func (a *archiver) listHead() {
 		return err
 	}, func() {
 		// The store responds, and may have another writer's head. Each head delays a suspension once.
-		if !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
+		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < a.firstIndex
+		if !isInLog && !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
 			s.writerFence.waitTicks = comparisonTicks
 		}
 		a.phase, a.listedHead = phaseReading, listed
@@ -438,7 +439,7 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 	}, func() {
 		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - a.callStartTime).Seconds())
 		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
-		s.archiveHealth.recordLatency(a.getCallLatency(), true)
+		s.archiveHealth.recordLatency(a.getCallLatency(), s.config.Limits.MaxArchiveLatency, true)
 		if last.Index == commitIndex {
 			a.confirmHead()
 		} else {
@@ -465,7 +466,7 @@ func (a *archiver) confirmHead() {
 	s := a.session
 	a.recordOwnHead()
 	a.confirmedCall = a.callCount
-	if !a.record.IsActive && !s.archiveHealth.isSlow && a.getCallLatency() <= maxArchiveLatency && a.snapshots.isCurrent(a.record.Generation) &&
+	if !a.record.IsActive && !s.archiveHealth.isSlow && a.getCallLatency() <= s.config.Limits.MaxArchiveLatency && a.snapshots.isCurrent(a.record.Generation) &&
 		a.proposeMark(wal.EntryResume, wal.GenerationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
 		s.archiveHealth.lastCause = cmp.Or(a.generationCause, s.archiveHealth.cause)
@@ -501,7 +502,7 @@ func (a *archiver) getStatus() ArchiveStatus {
 	case health.failedTicks >= suspensionTicks && !a.mayBypassArchive():
 		status.Problem = "a copy of the group may have changed the archive, so the leader waits for it: " + cmp.Or(health.cause, "no response")
 	case health.isSlow && (health.lastError == nil || health.isReachable):
-		status.Problem = health.describeLatency()
+		status.Problem = health.describeLatency(s.config.Limits.MaxArchiveLatency)
 	case a.failedScrubCount >= maxFailedScrubCount && a.record.IsActive:
 		status.Problem = "the archive cannot be verified: " + health.cause
 	case s.applied.Archive.IsActive && a.record.IsActive && !a.head.IsSuspended:

@@ -162,6 +162,8 @@ type Limits struct {
 	ArchiveSnapshotBytes uint64
 	// ArchiveSnapshotEntries is the number of entries after which a snapshot is due whatever the size of the state (default 500,000).
 	ArchiveSnapshotEntries uint64
+	// MaxArchiveLatency is the duration of a call above which the archive is slow (default 250 ms). An order needs about 25 in sequence.
+	MaxArchiveLatency time.Duration
 }
 
 func (c Config) applyDefaults() Config {
@@ -174,6 +176,7 @@ func (c Config) applyDefaults() Config {
 
 		ArchiveSnapshotBytes:   cmp.Or(c.Limits.ArchiveSnapshotBytes, 64<<20),
 		ArchiveSnapshotEntries: cmp.Or(c.Limits.ArchiveSnapshotEntries, 500_000),
+		MaxArchiveLatency:      cmp.Or(c.Limits.MaxArchiveLatency, 250*time.Millisecond),
 	}
 	if c.AppendPeers == nil {
 		c.AppendPeers = c.Peers

@@ -32,6 +32,8 @@ type Diagnosis struct {
 	Progress string
 	// Omissions name, as sentences, the data that an override would not use.
 	Omissions []string
+	// IsQuorumMissing means that too few replicas respond to elect a leader.
+	IsQuorumMissing bool
 }
 
 // condition is a replica's part of a Diagnosis. A halted replica has one too.
@@ -129,7 +131,8 @@ func (r *Replica) diagnoseUntil(deadline time.Duration, done func(Diagnosis)) {
 			case isServing:
 				done(Diagnosis{IsServing: true})
 			case progress == "" || r.stopped || r.config.Loop.Monotonic() >= deadline:
-				done(Diagnosis{Progress: progress, Omissions: r.listOmissions(conditions)})
+				isQuorumMissing := r.session != nil && !r.session.voters.isMajority(len(conditions))
+				done(Diagnosis{Progress: progress, Omissions: r.listOmissions(conditions), IsQuorumMissing: isQuorumMissing})
 			default:
 				r.config.Loop.After(2*tickInterval, func() { r.diagnoseUntil(deadline, done) })
 			}

@@ -33,10 +33,10 @@ func (s *session) isHeadMissing(head wal.ArchiveHead) bool {
 	}
 	lastIndex := s.log.GetLast().Index
 	switch record, _ := s.projectArchiveRecord(lastIndex); {
+	case head.Term == 0: // Nothing authenticates the name of an unreadable object, so that of another generation may be another CA's.
+		return head.Generation == record.Generation && head.Index > lastIndex
 	case head.Generation != record.Generation:
 		return head.Generation > record.Generation
-	case head.Term == 0:
-		return head.Index > lastIndex
 	}
 	return s.relateEntry(wal.EntryID{Term: head.Term, Index: head.Index, Checksum: head.Checksum}) > relationCompacted
 }

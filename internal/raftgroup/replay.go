@@ -204,7 +204,7 @@ func (p *replayer) compareWithArchive() {
 			return
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
-		health.hasSlowReads = s.config.Loop.Monotonic()-startTime > 2*maxArchiveLatency // FindHead makes two calls.
+		health.hasSlowReads = s.config.Loop.Monotonic()-startTime > 2*s.config.Limits.MaxArchiveLatency // FindHead makes two calls.
 		switch isJoining := s.restart.hasMinimumPosition && s.node == nil; {
 		case isJoining || s.downloads.isBusy() || s.leaderID != raft.None && !p.isRollback:
 		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:
@@ -288,6 +288,9 @@ func (p *replayer) getLastReplayedIndex() uint64 {
 func (p *replayer) finishReplay(run *replayRun, err error) {
 	s := p.session
 	p.run = nil
+	if run.head.IsCorrupt && !p.hasArchiveHead(run.head) {
+		s.recordMissingHead(describeHead(run.head)) // The replay may have reached its generation.
+	}
 	switch {
 	case err == nil:
 		s.config.Logger.Info("the replica has all entries of the archive", "last", s.tail.last)

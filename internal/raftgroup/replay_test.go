@@ -74,6 +74,18 @@ func TestArchiveThatLosesAKnownHeadNeedsAnOverride(t *testing.T) {
 	g.checkConvergence()
 }
 
+func TestUnreadableObjectOfAnUnknownGenerationIsNotRemembered(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	backup, name := g.archive.Store.Clone(), "test/log/0fffffffffffffff-fffffffffffffff0"
+	_, incarnation, err := g.archive.Store.List(t.Context(), "test/log/", "", 1)
+	requireErrorIs(t, errors.Join(err, g.archive.Store.Create(t.Context(), incarnation, name, []byte("not an object of this group"))), nil)
+	g.waitUntil(30*time.Second, "a replica reports the object", func() bool { return g.findAdvisingMember() != nil })
+	g.archive.ReplaceStore(backup)
+	g.restoreDisks(g.cloneDisks()...)
+	g.checkConvergence()
+}
+
 func TestHeadThatOneReplicaHasSeenStopsItsPeers(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	disks := g.cloneDisks()

@@ -18,9 +18,7 @@ const (
 	// comparisonTicks outlasts the timeout of a call on a dead connection, and the next call.
 	comparisonTicks = 150
 
-	// An order needs about 25 sequential calls, and must finish within 10 s.
-	maxArchiveLatency = 250 * time.Millisecond
-	// The archive is slow once its calls have exceeded maxArchiveLatency by maxExcessLatency in total. No single call suffices.
+	// The archive is slow once its calls have exceeded Limits.MaxArchiveLatency by maxExcessLatency in total. No single call suffices.
 	maxExcessLatency     = 1500 * time.Millisecond
 	maxCallExcessLatency = time.Second
 	// A fast read says little about writes, so it reduces the excess only by readLatencyCredit.
@@ -112,8 +110,8 @@ func (s *session) isMissingArchive() bool {
 }
 
 // recordLatency takes the duration of a successful call.
-func (h *archiveHealth) recordLatency(latency time.Duration, isWrite bool) {
-	excess := min(latency-maxArchiveLatency, maxCallExcessLatency)
+func (h *archiveHealth) recordLatency(latency, maxLatency time.Duration, isWrite bool) {
+	excess := min(latency-maxLatency, maxCallExcessLatency)
 	if !isWrite {
 		excess = max(excess, -readLatencyCredit)
 	}
@@ -123,12 +121,12 @@ func (h *archiveHealth) recordLatency(latency time.Duration, isWrite bool) {
 		h.slowLatency = latency
 	}
 	if h.isSlow {
-		h.cause = h.describeLatency()
+		h.cause = h.describeLatency(maxLatency)
 	}
 }
 
-func (h *archiveHealth) describeLatency() string {
-	return fmt.Sprintf("the archive is slow: a call took %v, and the limit is %v", h.slowLatency.Round(time.Millisecond), maxArchiveLatency)
+func (h *archiveHealth) describeLatency(maxLatency time.Duration) string {
+	return fmt.Sprintf("the archive is slow: a call took %v, and max_latency is %v", h.slowLatency.Round(time.Millisecond), maxLatency)
 }
 
 // suspendIfNeeded suspends an archive that fails or is slow. A slow one must first store a head that announces the suspension.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // startCopiesOfPausedGroup pauses g, and returns copies of it that have acknowledged further commands.
@@ -128,6 +129,31 @@ func TestSlowArchiveIsSuspendedUntilItIsFast(t *testing.T) {
 	}
 }
 
+// A suspended archive gets the entries only after they are acknowledged, so it is missing the last ones when all disks are lost.
+func TestKnownIssueSlowArchiveIsNoCompleteBackup(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.WriteLatency = 300 * time.Millisecond
+	g.commit(50)
+	for range 10 {
+		g.Run(20 * time.Second)
+		g.commit(25)
+	}
+	status := g.findLeader().replica.Status().Archive
+
+	g.restoreDisks()
+	g.archive.WriteLatency = 0
+	if !g.RunUntil(time.Minute, func() bool { return g.findLeader() != nil }) {
+		g.overrideOnAdvice("suspended")
+		g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
+	}
+	var violation error
+	if restoredCount := len(g.findLeader().list.commands); restoredCount < len(g.acknowledged) {
+		violation = fmt.Errorf("the restore loses %d acknowledged commands, after the problem %q", len(g.acknowledged)-restoredCount, status.Problem)
+	}
+	testutil.ExpectFailure(t, violation, `the restore loses (\d+) acknowledged commands, after the problem "the archive is slow: a call took 30\dms, and max_latency is 250ms"`,
+		testutil.Severity{Min: 1, Max: 25})
+}
+
 func TestModerateLatencyAndSingleStallsCauseNoSuspension(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	for index := range 100 {
@@ -183,4 +209,16 @@ func TestPreferredReplicaWithoutTheArchiveDoesNotLead(t *testing.T) {
 			g.waitUntil(time.Minute, "the preferred replica leads again", isLeading)
 		})
 	}
+}
+
+func TestHigherLatencyLimitKeepsASlowArchiveComplete(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.archive = simenv.NewArchiveServer()
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.Limits.MaxArchiveLatency = time.Second }
+	}
+	g.archive.WriteLatency = 500 * time.Millisecond
+	g.startAll()
+	g.commit(30)
+	g.checkArchiveHasEverything()
 }

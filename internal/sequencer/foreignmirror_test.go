@@ -246,8 +246,8 @@ func TestFalseClaimsForEveryLogCostOneLogNumberForEachRecovery(t *testing.T) {
 }
 
 // claimSize makes the first mirror respond to each add-checkpoint for a log with an ever larger pending size.
-func (c *foreignCluster) claimSize(logNumber uint16) (claimCount *atomic.Uint64) {
-	claimCount = new(atomic.Uint64)
+func (c *foreignCluster) claimSize(logNumber uint16) {
+	var claimCount atomic.Uint64
 	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
 		if index != 0 || request.URL.Path != mirrorapi.PathAddCheckpoint {
 			return false
@@ -260,12 +260,15 @@ func (c *foreignCluster) claimSize(logNumber uint16) (claimCount *atomic.Uint64)
 		_, _ = writer.Write(mirrorapi.MarshalSize(1000 + claimCount.Add(1)))
 		return true
 	}))
-	return claimCount
 }
 
 // startArchivedForeignCluster returns once the leader has the first mirror's cosignature of one entry.
 func startArchivedForeignCluster(t *testing.T) *foreignCluster {
-	c := startForeignCluster(t, mirrortest.Tessera, newTestArchive(t).configure)
+	return startForeignClusterWithArchive(t, newTestArchive(t))
+}
+
+func startForeignClusterWithArchive(t *testing.T, archive *testArchive) *foreignCluster {
+	c := startForeignCluster(t, mirrortest.Tessera, archive.configure)
 	waitForArchive(c.Cluster)
 	c.shard.Issue(1)
 	c.waitForSizes(1, 1, c.mirrors...)
@@ -279,24 +282,19 @@ func (c *foreignCluster) waitForFirstMirror(cosignedSize uint64) {
 	})
 }
 
-func TestClaimThatNoRollbackExplainsOnlyExcludesTheMirror(t *testing.T) {
-	c := startArchivedForeignCluster(t)
-	claimCount := c.claimSize(1)
-	for index := range uint64(2) {
-		expectedCount := claimCount.Load() + 3
-		c.WaitUntil("the mirror has repeated its claim", func() bool { return claimCount.Load() >= expectedCount })
-		checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(1, 1+index))
-		backUp(c.Replicas...)
-	}
-	c.intercept.Store(nil)
-	c.shard.Issue(1)
-	c.waitForFirstMirror(4)
-	c.shard.Issue(1) // Its commands follow the end of the refutation.
-
-	// After a restart, a claim of the corrected mirror may be true again.
-	sequencertest.StopNodes(c.Replicas...)
-	c.claimSize(1)
-	sequencertest.StartNodes(c.Replicas...)
+// A copy of the group may have continued in the archive, which the status still reports as complete.
+func TestClaimHaltsIfTheArchiveHasJustBecomeUnreachable(t *testing.T) {
+	archive := newTestArchive(t)
+	c := startForeignClusterWithArchive(t, archive)
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index != 0 || request.URL.Path != mirrorapi.PathAddCheckpoint {
+			return false
+		}
+		archive.current.Store(nil)
+		writer.WriteHeader(http.StatusConflict)
+		_, _ = writer.Write(mirrorapi.MarshalSize(1000))
+		return true
+	}))
 	waitForHalt(t, c.Cluster, "the claim is unsigned")
 }
 
@@ -369,4 +367,15 @@ func TestRecoveryAcceptsStatus403OnlyFromAMirrorWithoutACheckpoint(t *testing.T)
 		return true
 	}))
 	requireErrorText(t, runRecovery(c.newAdmin(), sequencerapi.RecoveryRequest{CloseLog: 2}), "status 403, although its pending size is 1")
+}
+
+func TestKnownIssueFalseSizeHaltsTheCA(t *testing.T) {
+	c := startArchivedForeignCluster(t)
+	c.claimSize(1)
+	var violation error
+	c.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool {
+		violation = errors.New(status.Reason)
+		return status.Halted
+	})
+	testutil.ExpectFailure(t, violation, `rollback detected: mirror 32473\.2\.1 claims a pending checkpoint of size 1\d{3} of log 1, beyond the sealed size 1; the claim is unsigned; see .*`)
 }

@@ -48,6 +48,7 @@ func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*seque
 		}
 		return
 	}
+	step.DefersAllKinds = true
 	l.propose(&state.Command{Restore: step}, replyWithResult(func(progress *sequencerapi.Progress, err error) {
 		if err == nil {
 			progress.Frontier, err = l.state.GetStore(progress.LogNumber).ReadFrontier(progress.Size)

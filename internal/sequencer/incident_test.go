@@ -347,3 +347,40 @@ func TestWindowMustEndAfterTheLeadersTime(t *testing.T) {
 	_, err := cluster.NewAdmin().SetWindow(t.Context(), window)
 	requireErrorText(t, err, "before the time of the sequencer's leader")
 }
+
+func TestRangeAcrossARecoveredLogHasOnlyItsCertificates(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders := shard.Issue(2)
+	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
+	rollBack := backUp(cluster.Replicas...)
+	revokeAsSet(cluster, orders[0])
+	waitForRevocationOnReaders(cluster, orders[0].Serial)
+	rollBack()
+	recoverFromHalt(t, cluster, "landmarks or revocations")
+	last := shard.Issue(1)[0]
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: last.Serial + 1}))
+	for _, order := range []*sequencertest.Order{orders[1], last} {
+		if crl, _ := waitForCRLEntry(t, cluster, order); hasCriticalRanges(crl) {
+			t.Errorf("the CRL of %s has critical ranges", order.Serial.Describe())
+		}
+	}
+}
+
+func TestKnownIssueRangeAcrossALogClosedWithoutAReaderMakesCRLsCritical(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders := shard.Issue(2)
+	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
+	rollBack := backUp(cluster.Replicas...)
+	revokeAsSet(cluster, orders[0])
+	waitForRevocationOnReaders(cluster, orders[0].Serial)
+	sequencertest.StopNodes(cluster.Readers[0])
+	rollBack()
+	recoverFromHalt(t, cluster, "landmarks or revocations", cluster.Readers[0])
+	last := shard.Issue(1)[0]
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: last.Serial + 1}))
+	var violation error
+	if crl, _ := waitForCRLEntry(t, cluster, last); hasCriticalRanges(crl) {
+		violation = errors.New("the CRL has a critical extension for a range of 2 certificates")
+	}
+	testutil.ExpectFailure(t, violation, "the CRL has a critical extension for a range of 2 certificates")
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -442,4 +444,25 @@ func TestInterruptedRecoveryLosesNothing(t *testing.T) {
 	cluster.CheckCertificates(shard.Orders...)
 	cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
 	waitForCRLEntry(t, cluster, lost)
+}
+
+func TestKnownIssueLeaderChangeDuringAHaltFailsLaterOrders(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	issueFirstCertificate(cluster, shard)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	cluster.SkipTime(2 * clock.MaxOffset)
+	orders := shard.Finalize(2)
+	cluster.SkipTime(2 * time.Second) // notBefore counts seconds.
+	sequencertest.StopNodes(cluster.Replicas...)
+	sequencertest.StartNodes(cluster.Replicas...)
+	recoverFromHalt(t, cluster, "rollback detected")
+	shard.Submit(orders)
+	shard.AwaitCertified(orders)
+	var violation error
+	if failed := slices.DeleteFunc(slices.Clone(orders), (*sequencertest.Order).IsValid); len(failed) > 0 {
+		violation = fmt.Errorf("%d of 2 orders from 20 s after the halt have failed", len(failed))
+	}
+	testutil.ExpectFailure(t, violation, "2 of 2 orders from 20 s after the halt have failed")
 }

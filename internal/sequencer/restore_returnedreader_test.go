@@ -174,3 +174,29 @@ func TestReturnedReaderHasLostIncidentsAndWindowsRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueReusedNameHidesAReturnedIncident(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	orders, returned := shard.Issue(2), cluster.Readers[0]
+	restoreBackup, restoreReaders := snapshotReplicas(cluster, 3), backUp(cluster.Readers...)
+	createIncident(cluster, "caa", orders[0])
+	waitForStatus(cluster, orders[0].Serial, fetchNextEvent(cluster))
+	restoreNewestDisk := backUp(returned)
+
+	sequencertest.StopNodes(cluster.Replicas...)
+	restoreReaders()
+	restoreBackup()
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	createIncident(cluster, "caa", orders[1])
+	restoreNewestDisk()
+	cluster.WaitUntil("the sequencer has the windows of both incidents", func() bool {
+		return testutil.Must(callLeader(cluster, sequencerapi.GetOverview, &sequencerapi.OverviewRequest{})).WindowCount == 2
+	})
+	var violation error
+	if incidentCount := len(fetchIncidents(cluster)); incidentCount != 2 {
+		violation = fmt.Errorf("the sequencer lists %d of 2 incidents", incidentCount)
+	}
+	testutil.ExpectFailure(t, violation, "the sequencer lists 1 of 2 incidents")
+}

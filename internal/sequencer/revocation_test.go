@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -285,6 +286,12 @@ func TestEntryOfAnAccountWithABlockedKeyBecomesANullEntry(t *testing.T) {
 	}
 }
 
+func hasCriticalRanges(crl *x509.RevocationList) bool {
+	return slices.ContainsFunc(crl.Extensions, func(extension pkix.Extension) bool {
+		return extension.Id.Equal(verify.OIDRevokedRanges) && extension.Critical
+	})
+}
+
 func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(2)
@@ -296,13 +303,28 @@ func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
 	revokedAt := waitForStatus(cluster, orders[1].Serial, fetchNextEvent(cluster)).RevokedAt
 	for _, order := range orders[1:3] {
 		crl, entry := waitForCRLEntry(t, cluster, order)
-		isCritical := slices.ContainsFunc(crl.Extensions, func(extension pkix.Extension) bool {
-			return extension.Id.Equal(verify.OIDRevokedRanges) && extension.Critical
-		})
+		isCritical := hasCriticalRanges(crl)
 		if len(crl.RevokedCertificateEntries) != 1 || entry.RevocationTime.Unix() != revokedAt || isCritical {
 			t.Errorf("the CRL has %d entries, the date %v and critical ranges: %t", len(crl.RevokedCertificateEntries), entry.RevocationTime, isCritical)
 		}
 	}
+}
+
+func TestKnownIssueRevocationChangesTheReasonOfARangeMember(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: order.Serial, End: order.Serial + 1}))
+	earlierCRL, earlier := waitForCRLEntry(t, cluster, order)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: reasonSuperseded, RequestID: 1})
+	var violation error
+	cluster.WaitUntil("the CRL is replaced", func() bool {
+		crl, entry := fetchCRL(t, cluster, order)
+		if entry != nil && entry.ReasonCode != earlier.ReasonCode {
+			violation = fmt.Errorf("the reason has changed from %d to %d", earlier.ReasonCode, entry.ReasonCode)
+		}
+		return violation != nil || entry != nil && crl.ThisUpdate.Sub(earlierCRL.ThisUpdate) > time.Minute
+	})
+	testutil.ExpectFailure(t, violation, "the reason has changed from 0 to 4")
 }
 
 func TestOrderFailsIfARangeOrSetRevokesItsUncertifiedEntry(t *testing.T) {

@@ -43,7 +43,7 @@ type rollbackDetector struct {
 }
 
 func newRollbackDetector(shared *leadership) *rollbackDetector {
-	d := &rollbackDetector{leadership: shared, claims: newMirrorClaims()}
+	d := &rollbackDetector{leadership: shared}
 	d.history.detector = d
 	return d
 }
@@ -61,11 +61,6 @@ func (d *rollbackDetector) start() {
 func (d *rollbackDetector) watchUploads(index int, config *mirrorclient.Config) {
 	config.OnAhead = func(claimedSize, targetSize uint64) { d.examineClaim(index, claimedSize, targetSize) }
 	config.OnInconsistent = func() { d.examineInconsistency(d.config.Mirrors[index]) }
-	recordCosigned := config.OnCosigned
-	config.OnCosigned = func(result mirrorclient.Result) {
-		d.observeCosignature(index, result.Size)
-		recordCosigned(result)
-	}
 }
 
 // checkPassed returns why the leader may accept no run yet, or nil.
@@ -365,7 +360,7 @@ func (d *rollbackDetector) commitHalt(logNumber uint16, reason string, done func
 
 func (d *rollbackDetector) newReopening(reason string) *state.Reopening {
 	first := d.getFirstCheckedLog()
-	return &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: fmt.Sprintf("%s; log %d is open again", reason, first)}
+	return &state.Reopening{LogNumber: first, EventEnd: d.state.GetLog(first).EventEnd, HaltReason: fmt.Sprintf("%s; log %d is open again", reason, first), DefersAllKinds: true}
 }
 
 // advanceRollbackCheck passes the check with a linearizable read after the responses.

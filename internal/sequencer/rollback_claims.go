@@ -16,23 +16,13 @@ import (
 //
 // A mirror accepts only checkpoints with the CA's signature, so such a size means that the group has lost a seal, and its
 // next signature could be a second root. tlog-mirror gives no way to read that checkpoint: the size is unsigned, and has no
-// root. It halts the sequencer nevertheless, unless the mirror's next response withdraws it, or no rollback can have made it
-// true (journal/foreign-mirror-pending-size.md). The leader then commits that the mirror is refuted, and its claims count for
-// nothing until it cosigns again.
+// root. It halts the sequencer nevertheless, unless the mirror's next response withdraws it
+// (journal/foreign-mirror-pending-size.md).
 type mirrorClaims struct {
 	// openCount is the number of claims under examination. The leader starts nothing while it is positive.
 	openCount int
 	// withdrawnSizes contains, by mirror index, the last claim that was examined. Repeating it delays no round.
 	withdrawnSizes map[int]uint64
-	// isOnOwnBranch is true, by mirror index, once the mirror has cosigned an entry from after the history check. It then
-	// rejects every checkpoint of a lost history.
-	isOnOwnBranch map[int]bool
-	// wasRefuted is true, by mirror index, if that has happened in this leadership. Its further claims delay no round.
-	wasRefuted map[int]bool
-}
-
-func newMirrorClaims() mirrorClaims {
-	return mirrorClaims{withdrawnSizes: make(map[int]uint64), isOnOwnBranch: make(map[int]bool), wasRefuted: make(map[int]bool)}
 }
 
 func (m Mirror) getMonitoringTransport() mirrorclient.Transport {
@@ -49,31 +39,22 @@ func (d *rollbackDetector) examineClaim(index int, claimedSize, signedSize uint6
 	if !d.IsActive() || d.claims.withdrawnSizes[index] == claimedSize {
 		return
 	}
+	if d.claims.withdrawnSizes == nil {
+		d.claims.withdrawnSizes = make(map[int]uint64)
+	}
 	d.claims.withdrawnSizes[index] = claimedSize
-	blockingCount := int(countTrue(!d.claims.wasRefuted[index] && !d.state.IsMirrorRefuted(d.config.Mirrors[index].getID())))
-	d.claims.openCount += blockingCount
+	d.claims.openCount++
 	closeClaim := func(err error) {
 		if err != nil {
 			delete(d.claims.withdrawnSizes, index) // The uploader's next attempt repeats the claim.
 		}
-		d.claims.openCount -= blockingCount
+		d.claims.openCount--
 		d.advanceLeader()
 	}
 	mirror, origin := d.config.Mirrors[index], mtc.LogOrigin(d.ca.ID, d.log.Number)
 	mirrorclient.FetchPendingCheckpoint(d.loop, mirror.getMonitoringTransport(), origin, d.signer.Verifier(), func(pending *mtc.SignedCheckpoint, err error) {
 		if err == nil {
 			d.checkMirrorCheckpoint(mirror, d.log.Number, pending, closeClaim)
-			return
-		}
-		if d.state.IsMirrorRefuted(mirror.getID()) {
-			closeClaim(nil)
-			return
-		}
-		// A complete archive rules out a copy of the group that has continued this history.
-		if d.IsActive() && d.claims.isOnOwnBranch[index] && d.replica.Status().Archive.IsComplete {
-			d.logger.Error("ignoring a mirror's pending size, which no rollback can explain", "mirror", mirror.getID(), "claimed_size", claimedSize)
-			d.claims.wasRefuted[index] = true
-			d.commit(&state.Command{Refutation: &state.Refutation{MirrorID: mirror.getID(), IsRefuted: true}}, closeClaim)
 			return
 		}
 		mirrorclient.FetchPendingSize(d.loop, mirror.Transport, origin, d.signer, func(size uint64, err error) {
@@ -84,20 +65,6 @@ func (d *rollbackDetector) examineClaim(index int, claimedSize, signedSize uint6
 			d.haltForClaim(mirror, d.log.Number, claimedSize, signedSize)
 		})
 	})
-}
-
-// observeCosignature notes that the mirror with index has cosigned size entries of the current log.
-func (d *rollbackDetector) observeCosignature(index int, size uint64) {
-	if !d.IsActive() {
-		return
-	}
-	if end := d.state.GetCheckedEnd(); end != 0 && size > 0 && mtc.NewSerial(d.log.Number, size) > end {
-		d.claims.isOnOwnBranch[index] = true
-	}
-	if id := d.config.Mirrors[index].getID(); d.state.IsMirrorRefuted(id) {
-		delete(d.claims.withdrawnSizes, index)
-		d.commit(&state.Command{Refutation: &state.Refutation{MirrorID: id}}, func(error) {}) // The next cosignature repeats it.
-	}
 }
 
 // haltForClaim commits the halt after a linearizable read, which rules out that the mirror has the checkpoint of a later leader.

@@ -156,8 +156,6 @@ func (h *historyCheck) queryPendingSize(mirror Mirror, logNumber uint16, done fu
 						switch {
 						case !d.IsActive() || cosigned != nil && cosigned.Size >= size || logNumber < d.getFirstCheckedLog():
 							done(err)
-						case d.state.IsMirrorRefuted(mirror.getID()):
-							done(fmt.Errorf("it claims pending size %d of log %d, after an earlier false claim", size, logNumber))
 						case !h.isVerified && logNumber == d.log.Number && size <= d.state.GetCurrentLog().Size:
 							done(fmt.Errorf("it claims pending size %d of log %d: %w", size, logNumber, errUnsealedSize))
 						default:
@@ -191,8 +189,7 @@ func (h *historyCheck) advance() {
 		d.StartTask(&d.check.task, "halt", func(finish func(error)) { d.commitHalt(d.log.Number, reason, finish) })
 	default:
 		id, _ := d.replica.GetHistory()
-		checked := &state.Command{CheckedHistoryID: id, CheckedEnd: mtc.NewSerial(d.log.Number, log.Size)}
-		d.StartTask(&d.check.task, "record the checked history", func(finish func(error)) { d.commit(checked, finish) })
+		d.StartTask(&d.check.task, "record the checked history", func(finish func(error)) { d.commit(&state.Command{CheckedHistoryID: id}, finish) })
 	}
 }
 

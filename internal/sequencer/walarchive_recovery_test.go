@@ -155,6 +155,30 @@ func TestMirrorThatIsRolledBackWithTheArchiveCompletesNoQuorum(t *testing.T) {
 	waitForHalt(t, cluster, "mirror 32473.2.1 holds a checkpoint of size 2")
 }
 
+// The two restored mirrors and the two that were down are the four that a restart needs. Only the fifth has the lost checkpoint.
+func TestKnownIssueRollbackOfTwoMirrorsWithTheArchiveForksTheLog(t *testing.T) {
+	archive := newTestArchive(t)
+	cluster, shard := archive.startCluster(sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	restored := slices.Concat(cluster.Replicas, cluster.Readers, cluster.Mirrors[1:3])
+	rollBack := backUp(restored...)
+	waitForArchive(cluster)
+	oldStore := archive.current.Load().Clone()
+	sequencertest.StopNodes(cluster.Mirrors[3:]...)
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 2, cluster.Readers[0])
+	_, _, body := cluster.Readers[0].Get("/1/checkpoint")
+	lostCheckpoint := testutil.Must(mtc.ParseSignedCheckpoint(body))
+
+	sequencertest.StopNodes(slices.Concat(restored, cluster.Mirrors[:1])...)
+	oldStore.Restart()
+	archive.current.Store(oldStore)
+	sequencertest.StartNodes(cluster.Mirrors[3:]...)
+	rollBack()
+	cluster.NewShard(1).Issue(1)
+	testutil.ExpectFailure(t, findSecondRoot(t, cluster, lostCheckpoint), `the CA has signed two roots for size 2: \S+ and \S+`)
+}
+
 func TestRestartOfEveryNodeNeedsFourMirrorsOrTheOperator(t *testing.T) {
 	cluster, shard := startArchivedCluster(t, sequencertest.Options{})
 	issueFirstCertificate(cluster, shard)

@@ -22,7 +22,7 @@ type Archive interface {
 	// Put atomically creates or replaces an object. The object is durable when Put returns nil.
 	Put(ctx context.Context, name string, data *io.SectionReader) error
 	// ReadAt fills buffer. It returns fs.ErrNotExist for a missing object and io.EOF for one
-	// that is too short; any other error is temporary.
+	// that is too short; any other error is temporary. Without the permission to list, a missing object gives fs.ErrPermission.
 	ReadAt(name string, buffer []byte, offset int64) error
 	// Probe is ReadAt for the first byte of an object, after evicting the object from any cache.
 	Probe(ctx context.Context, name string) error
@@ -83,7 +83,7 @@ func (a *archiver) hasOtherObject(number uint64) (bool, error) {
 	root, err := readSegmentRoot(func(number uint64, buffer []byte, offset int64) error {
 		return a.segments.files.archive.ReadAt(formatSegmentName(number), buffer, offset)
 	}, segmentLayout{a.segments.height}, number)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
 		return false, nil
 	} else if err != nil {
 		return false, fmt.Errorf("archive segment %d: %w", number, err)

@@ -91,7 +91,7 @@ func (a *archiver) writeArchivedCount(ctx context.Context, count uint64) error {
 func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error {
 	recordedCount, err := a.readArchivedCount()
 	if err != nil || recordedCount <= number {
-		return err
+		return nil //nolint:nilerr // The disk needs the upload, and findMinimum prunes no stored segment for an outdated record.
 	}
 	return a.writeArchivedCount(ctx, number)
 }

@@ -176,6 +176,25 @@ func TestUnpublishedSegmentReplacesNoObjectOfAnotherBranch(t *testing.T) {
 	}
 }
 
+// unlistableArchive denies the reads of missing objects, as a bucket does without the permission to list.
+type unlistableArchive struct{ *memoryArchive }
+
+func (a unlistableArchive) ReadAt(name string, buffer []byte, offset int64) error {
+	err := a.memoryArchive.ReadAt(name, buffer, offset)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fs.ErrPermission
+	}
+	return err
+}
+
+func TestOffloadNeedsNoPermissionToList(t *testing.T) {
+	options, archive := getArchiveOptions(vfs.NewMem())
+	options.Archive = unlistableArchive{archive}
+	store := createStore(t, options, newReferenceLog(2*testSegmentSize))
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0, testSegmentSize))
+	requireLocalSegments(t, store)
+}
+
 func TestOutdatedArchivedMinimumPrunesNoStoredSegment(t *testing.T) {
 	log := newReferenceLog(4 * testSegmentSize)
 	options, archive := getArchiveOptions(vfs.NewMem())
@@ -187,6 +206,39 @@ func TestOutdatedArchivedMinimumPrunesNoStoredSegment(t *testing.T) {
 	if index, err := store.FindArchivedMinimum(); err != nil || index != 0 {
 		t.Errorf("the index is %d, expected 0, so that the missing segment is repaired; error %v", index, err)
 	}
+}
+
+// unreadableArchive fails the reads of the record of pruning while isFailing is set.
+type unreadableArchive struct {
+	*memoryArchive
+	isFailing bool
+}
+
+func (a *unreadableArchive) ReadAt(name string, buffer []byte, offset int64) error {
+	if a.isFailing && name == minimumObjectName {
+		return errors.New("status 503")
+	}
+	return a.memoryArchive.ReadAt(name, buffer, offset)
+}
+
+func TestKnownIssueFailedReadKeepsAnOutdatedArchivedMinimum(t *testing.T) {
+	log := newReferenceLog(4 * testSegmentSize)
+	options, objects := getArchiveOptions(vfs.NewMem())
+	testutil.RequireNoError(t, createStore(t, options, log).Prune(t.Context(), 3*testSegmentSize))
+	archive := &unreadableArchive{memoryArchive: objects}
+	options.FS, options.Archive = vfs.NewMem(), archive
+	store := createStore(t, options, log)
+	archive.isFailing = true
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
+	archive.isFailing = false
+	for number := range uint64(3) {
+		delete(objects.objects, formatSegmentName(number))
+	}
+	var violation error
+	if index := testutil.Must(store.FindArchivedMinimum()); index != 0 {
+		violation = fmt.Errorf("%d retained segments count as pruned", index/testSegmentSize)
+	}
+	testutil.ExpectFailure(t, violation, "3 retained segments count as pruned")
 }
 
 func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {

@@ -38,6 +38,7 @@ type segmentFiles struct {
 
 	corruptMutex sync.Mutex
 	corrupt      map[uint64]struct{}
+	suspected    map[uint64]struct{}   // segments whose objects keep failing, and that are not in corrupt
 	failedReads  map[uint64]failedRead // by segment; guarded by corruptMutex
 	hasMarkers   bool                  // Options.RecordsCorruption
 }
@@ -57,6 +58,7 @@ func newSegmentFiles(storeDirectory directory, openFileLimit int, archive Archiv
 		slots:     make([]fileSlot, max(1, openFileLimit)),
 		corrupt:   make(map[uint64]struct{}),
 
+		suspected:   make(map[uint64]struct{}),
 		failedReads: make(map[uint64]failedRead),
 	}
 }
@@ -230,6 +232,7 @@ func (f *segmentFiles) reportCorrupt(number uint64, reason string) error {
 func (f *segmentFiles) setCorrupt(number uint64, isCorrupt bool) {
 	f.corruptMutex.Lock()
 	_, wasCorrupt := f.corrupt[number]
+	delete(f.suspected, number)
 	if delete(f.corrupt, number); isCorrupt {
 		f.corrupt[number] = struct{}{}
 	}
@@ -246,8 +249,12 @@ func (f *segmentFiles) setCorrupt(number uint64, isCorrupt bool) {
 func (f *segmentFiles) listCorrupt() []uint64 {
 	f.corruptMutex.Lock()
 	defer f.corruptMutex.Unlock()
-	maps.DeleteFunc(f.corrupt, func(number uint64, _ struct{}) bool { return number < f.prunedCount.Load() })
-	return slices.Sorted(maps.Keys(f.corrupt))
+	isPruned := func(number uint64, _ struct{}) bool { return number < f.prunedCount.Load() }
+	maps.DeleteFunc(f.corrupt, isPruned)
+	maps.DeleteFunc(f.suspected, isPruned)
+	numbers := slices.AppendSeq(slices.Collect(maps.Keys(f.corrupt)), maps.Keys(f.suspected))
+	slices.Sort(numbers)
+	return numbers
 }
 
 func (f *segmentFiles) close() (err error) {

@@ -10,7 +10,7 @@ import (
 const (
 	// maxFailedReads bounds the objects that wait for FindUnreadableObjects. Reads report the rest again.
 	maxFailedReads = 16
-	// unreadableAttemptCount is the number of failures in a row, each between successful requests, after which an object counts as corrupt.
+	// unreadableAttemptCount is the number of failures in a row, each between successful requests, after which an object is repaired.
 	unreadableAttemptCount = 3
 )
 
@@ -36,6 +36,23 @@ func (f *segmentFiles) takeFailedReads() map[uint64]failedRead {
 	return reads
 }
 
+func (f *segmentFiles) addSuspected(number uint64) {
+	f.corruptMutex.Lock()
+	defer f.corruptMutex.Unlock()
+	if _, isCorrupt := f.corrupt[number]; !isCorrupt && len(f.suspected) < maxCorruptSegments {
+		f.suspected[number] = struct{}{}
+	}
+}
+
+// IsSuspected reports whether only FindUnreadableObjects has listed a segment, which a partial outage of the archive causes too.
+func (r *Repairer) IsSuspected(number uint64) bool {
+	files := r.segments.files
+	files.corruptMutex.Lock()
+	defer files.corruptMutex.Unlock()
+	_, isSuspected := files.suspected[number]
+	return isSuspected
+}
+
 // FindUnreadableObjects repeats the reads of the archive that have failed since the last call. A service that detects
 // corruption itself gives the error of an outage, so a segment is listed in CorruptSegments if only its object keeps failing.
 // It returns the numbers of those segments.
@@ -49,7 +66,7 @@ func (r *Repairer) FindUnreadableObjects(ctx context.Context) (numbers []uint64)
 				return numbers
 			}
 			if failureCount == unreadableAttemptCount {
-				files.setCorrupt(number, true)
+				files.addSuspected(number)
 				numbers = append(numbers, number)
 				break
 			}

@@ -22,6 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 const (
@@ -657,6 +658,25 @@ func TestSiteThatBlocksOnlyTheFrontendFailsAfterMaxPathOutage(t *testing.T) {
 				t.Errorf("%s: the results are %v and later %v, expected a local failure and later %s", faultName, early, late, expected)
 			}
 		}
+	})
+}
+
+// The loop is that of a frontend whose client polls without a delay: each local failure starts another check.
+func TestKnownIssueSiteThatBlocksOnlyTheFrontendFailsLate(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := &simulatedNetwork{faults: partialFaults["dropped connections"].during(0, forever)}
+		v := n.start(t, Config{Perspectives: startPerspectives(t, Config{}, &simulatedNetwork{}, &simulatedNetwork{})})
+		problem, age := v.runCheck(n, methodHTTP, "a.test")
+		for IsLocalFailure(LimitPathOutage(problem, age)) && age < 5*time.Minute {
+			problem, _ = v.runCheck(n, methodHTTP, "a.test")
+			age = time.Since(n.origin)
+		}
+		checkProblem(t, LimitPathOutage(problem, age), acme.Connection, "passes at the remote perspectives")
+		var violation error
+		if age > maxFailureDuration {
+			violation = fmt.Errorf("the challenge fails after %.1f s", age.Seconds())
+		}
+		testutil.ExpectFailure(t, violation, `the challenge fails after ([\d.]+) s`, testutil.Severity{Min: 50, Max: 56})
 	})
 }
 

@@ -82,7 +82,7 @@ func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTa
 		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, ErrNotFound)
 	}
 	if err != nil {
-		return nil, objectTag{}, a.classifyReadError(name, err)
+		return nil, objectTag{}, a.classifyReadError(ctx, name, err)
 	}
 	return a.cipher.decrypt(name, data)
 }

@@ -3,7 +3,7 @@ package nodeapi
 import "heliotrope.example/mtca/internal/rpc"
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple EncodedStatus Topology
+//msgp:vartuple EncodedStatus Topology RelayedTopology
 
 // EncodedStatus carries a Status between nodes.
 type EncodedStatus struct{ JSON []byte }
@@ -22,3 +22,12 @@ type Topology struct {
 
 // ExchangeTopology gives a replica the caller's topology, and returns its own with the highest OrderShardCount of any caller.
 var ExchangeTopology = rpc.NewMethod[Topology, Topology](701, "node.ExchangeTopology", rpc.ListStatusRoles()...)
+
+// RelayedTopology is a request of ExchangeTopology for the replica ReplicaName.
+type RelayedTopology struct {
+	ReplicaName string
+	Topology    Topology
+}
+
+// RelayTopology makes another frontend call ExchangeTopology, and returns the replica's reply. That frontend never relays it again.
+var RelayTopology = rpc.NewMethod[RelayedTopology, Topology](702, "node.RelayTopology", rpc.RoleFrontend)

@@ -5149,8 +5149,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -5240,6 +5240,7 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.IsFirst)
 	o = msgp.AppendString(o, z.AcceptedHalt)
+	o = msgp.AppendBool(o, z.DefersAllKinds)
 	return
 }
 
@@ -5530,6 +5531,14 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DefersAllKinds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefersAllKinds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5585,7 +5594,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Pruned.Reply.Msgsize() + z.Pruned.Published.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.AcceptedHalt)
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.AcceptedHalt) + msgp.BoolSize
 	return
 }
 

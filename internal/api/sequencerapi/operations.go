@@ -129,6 +129,8 @@ type RestoreStep struct {
 	IsFirst   bool
 	// AcceptedHalt, if it is the reason of the halt, opens HistoryStatus.ReopenableLog again. The step then does nothing else.
 	AcceptedHalt string
+	// DefersAllKinds is set by the leader. Without it, as in the stored commands of earlier releases, only whole revocations and blocked keys are deferred.
+	DefersAllKinds bool
 }
 
 // PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.

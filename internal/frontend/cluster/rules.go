@@ -31,6 +31,8 @@ type ruleSet struct {
 	version atomic.Uint64
 	// fetchMutex lets one of the requests that see a new version fetch it.
 	fetchMutex sync.Mutex
+	// hasImplicitTakeover is set by detectImplicitTakeover.
+	hasImplicitTakeover atomic.Bool
 
 	mutex sync.Mutex // guards the fields below, and serializes the changes of View.snapshot
 	list  shardapi.RuleList
@@ -88,6 +90,7 @@ func (v *View) LoadRules(shard rpc.Caller, version uint64, timeout time.Duration
 func (v *View) FollowRules() {
 	for timeutil.Sleep(v.ctx, ruleCheckInterval) == nil {
 		settings := v.Load()
+		v.detectImplicitTakeover(settings)
 		for _, route := range settings.Routes[:v.countRuleShards(settings)] {
 			version, isKnown := route.GetRuleVersion()
 			if !isKnown {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/call"
 )
@@ -15,11 +16,11 @@ import (
 // The active CAs divide the names among them. A hash of an order's first name selects one of TotalShare buckets, of which
 // each CA in turn takes its share. So a site keeps its CA across renewals, and of two CAs only one gains sites in a change.
 // The shares are rules, and without any the first CA has all buckets, even if it is retired: only a
-// change of the shares gives another CA the blocked keys.
+// change of the shares gives another CA the blocked keys. But see detectImplicitTakeover.
 const TotalShare = 100
 
 // assignShares sets the shares of issuers from rules. Those of unknown CAs stay unassigned.
-func assignShares(issuers []Issuer, rules []shardapi.Rule) {
+func assignShares(issuers []Issuer, rules []shardapi.Rule, hasImplicitTakeover bool) {
 	hasShares := false
 	for _, rule := range rules {
 		if rule.Kind != shardapi.RuleCAShare {
@@ -30,8 +31,30 @@ func assignShares(issuers []Issuer, rules []shardapi.Rule) {
 			issuers[index].Share = int(rule.Count)
 		}
 	}
+	index := 0
+	if hasImplicitTakeover {
+		index = max(findFirstActive(issuers), 0)
+	}
 	if !hasShares && len(issuers) > 0 {
-		issuers[0].Share = TotalShare
+		issuers[index].Share = TotalShare
+	}
+}
+
+func findFirstActive(issuers []Issuer) int {
+	return slices.IndexFunc(issuers, func(ca Issuer) bool { return ca.IsActive() })
+}
+
+// detectImplicitTakeover lets the first active CA keep the names of a retired first CA if it has issued without any shares,
+// which only an earlier release can have caused.
+func (v *View) detectImplicitTakeover(settings *Snapshot) {
+	index := findFirstActive(settings.Issuers)
+	if index <= 0 || settings.Issuers[0].Share < TotalShare || v.rules.hasImplicitTakeover.Load() {
+		return
+	}
+	head, err := sequencerapi.GetHead.Call(&settings.Issuers[index].Routes.Sequencer, &sequencerapi.HeadRequest{}, call.AttemptTimeout)
+	if err == nil && slices.ContainsFunc(head.Logs, func(log sequencerapi.LogHead) bool { return log.Size > 0 }) {
+		v.rules.hasImplicitTakeover.Store(true)
+		_ = v.update(func(*Snapshot, *shardapi.RuleList) {}) // The rules were valid before.
 	}
 }
 

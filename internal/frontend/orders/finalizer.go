@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -119,6 +120,9 @@ func (f *finalizer) checkCertificateKey(ctx *call.Context, signer *accounts.Acco
 	return err
 }
 
+// notRejected marks a finalization that has reached its commit. It is never returned.
+var notRejected = new(acme.Problem)
+
 // newFinalizationJob resumes a finalization if origin is nil.
 func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState, publicKeyInfo []byte, origin *finalizeRequest) job[shardapi.OrderReply] {
 	type reply = shardapi.OrderReply
@@ -155,7 +159,8 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	fail := func(problem *acme.Problem) (*reply, error) {
 		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, call.CommitTimeout)
 	}
-	var isCommitting atomic.Bool
+	// rejection is the problem of a rate limit, after which the job stores nothing, or notRejected during the commit.
+	var rejection atomic.Pointer[acme.Problem]
 	labelCount := 0
 	for _, identifier := range state.Order.Identifiers {
 		labelCount += strings.Count(identifier.Value, ".") + 1
@@ -165,10 +170,11 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			callTime := time.Now()
-			if !isCommitting.Load() { // A rate limit leaves a ready order ready, but makes a processing one invalid.
-				if problem := f.findReachedLimit(signer, &state.Order, min(timeout/2, cluster.OptionalShardTimeout)); problem != nil {
-					return nil, problem
-				}
+			if rejection.Load() == nil { // A rate limit leaves a ready order ready, but makes a processing one invalid.
+				rejection.CompareAndSwap(nil, f.findReachedLimit(signer, &state.Order, min(timeout/2, cluster.OptionalShardTimeout)))
+			}
+			if problem := rejection.Load(); problem != nil && problem != notRejected {
+				return nil, problem
 			}
 			timeout -= time.Since(callTime)
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, timeout)
@@ -183,6 +189,9 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 			if problem != nil && validation.IsLocalFailure(problem) {
 				recordUndecided(f.recorder, audit.KindCAAUndecided, address, &state.Order, state.Order.Identifiers, "", issuance.CAAEvidence, problem)
 				return nil, problem
+			}
+			if !rejection.CompareAndSwap(nil, notRejected) {
+				return nil, rejection.Load()
 			}
 			if problem != nil {
 				return func() (*reply, error) {
@@ -199,10 +208,14 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 				return current, isCounted, err
 			}
 			return func() (*reply, error) {
-				isCommitting.Store(true)
 				current, err := f.commitWithinLimits(&call.Context{StartTime: time.Now()}, signer, &state.Order, commit)
 				if problem := findRateLimitProblem(err); problem != nil && requestTime.IsZero() {
 					return fail(problem) // No response to a poll can report it.
+				} else if problem != nil {
+					rejection.Store(problem) // A late markStarted must leave the order ready.
+				}
+				if errors.Is(err, accounts.ErrSuspended) && !requestTime.IsZero() { // A 403 would be wrong, since the order continues after the resumption.
+					return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, call.CommitTimeout)
 				}
 				return current, err
 			}, nil

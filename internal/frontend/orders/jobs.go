@@ -286,6 +286,8 @@ func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, j
 			reply, err := j.markStarted(call.LongPollTimeout)
 			if err == nil {
 				j.startedReply.Store(reply)
+			} else if findRateLimitProblem(err) != nil {
+				cancel()
 			}
 		})
 	}).Stop

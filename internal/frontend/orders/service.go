@@ -222,8 +222,12 @@ func (s *Service) Finalize(ctx *call.Context, signer *accounts.Account, id shard
 		if problem := findRateLimitProblem(err); problem != nil {
 			// The certificate that reached the limit may be that of this order.
 			reply, err = s.Fetch(ctx, shardapi.OrderRequest{ID: id})
-			if err == nil && reply.State.CurrentStatus() != acme.StatusInvalid && reply.State.Finalization.Stage < shardapi.FinalizationSequenced {
+			switch {
+			case err != nil:
+			case reply.State.CurrentStatus() == acme.StatusReady:
 				return nil, problem
+			case reply.State.CurrentStatus() == acme.StatusProcessing && reply.State.Finalization.Stage == shardapi.FinalizationStarted:
+				return reply.State, nil // The order has the key now, and a poll may still obtain its certificate.
 			}
 		}
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,10 +21,11 @@ import (
 const (
 	ownerFileName = "owner.json"
 	// ownerFormatVersion covers all files of a data directory, so a program rejects those of a later one before it reads any.
-	ownerFormatVersion = 3
-	// earlierOwnerFormatVersion is in the stamps of the format versions 1 and 2, whose files this program opens as they are.
-	earlierOwnerFormatVersion = 1
+	ownerFormatVersion = 4
 )
+
+// acceptedOwnerVersions are those of the directories that this program opens as they are. The format versions 1 and 2 both have 1.
+var acceptedOwnerVersions = []int{ownerFormatVersion, 3, 1}
 
 var errOwnerCorrupt = errors.New(ownerFileName + " is corrupt")
 
@@ -72,7 +74,8 @@ func checkOwner(path string, expected Owner, mayRepair bool) error {
 	}
 	var actual Owner
 	parseErr := json.Unmarshal(text, &actual)
-	for _, accepted := range []Owner{expected, expected.withVersion(earlierOwnerFormatVersion)} {
+	for _, version := range acceptedOwnerVersions {
+		accepted := expected.withVersion(version)
 		stamp, err := accepted.marshalStamp()
 		if err != nil {
 			return err
@@ -89,7 +92,7 @@ func checkOwner(path string, expected Owner, mayRepair bool) error {
 		return fmt.Errorf("%w: %w", errOwnerCorrupt, parseErr)
 	case actual.Version == 0:
 		return fmt.Errorf("%w: it has no version", errOwnerCorrupt)
-	case actual.Version != ownerFormatVersion && actual.Version != earlierOwnerFormatVersion:
+	case !slices.Contains(acceptedOwnerVersions, actual.Version):
 		return fmt.Errorf("has format version %d, but this program reads the versions up to %d", actual.Version, ownerFormatVersion)
 	case actual.String() != expected.String():
 		return fmt.Errorf("belongs to another node, %s; this node is %s", actual, expected)

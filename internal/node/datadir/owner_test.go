@@ -81,20 +81,22 @@ func TestOwnerStampWithOwnChecksumIsRepaired(t *testing.T) {
 func TestOwnerStampOfAnEarlierFormatIsMigrated(t *testing.T) {
 	directory, own := t.TempDir(), NewOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, "key")
 	path := filepath.Join(directory, ownerFileName)
-	earlier := testutil.Must(own.withVersion(1).marshalStamp())
-	corrupt := bytes.Clone(earlier)
-	corrupt[0] ^= 1
-	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, corrupt, 0o644), checkOwner(directory, own, true)))
-	if stamp := testutil.Must(os.ReadFile(path)); !bytes.Equal(stamp, earlier) {
-		t.Fatalf("the stamp is %q after a check, expected %q", stamp, earlier)
+	for _, version := range []int{1, 3} {
+		earlier := testutil.Must(own.withVersion(version).marshalStamp())
+		corrupt := bytes.Clone(earlier)
+		corrupt[0] ^= 1
+		testutil.RequireNoError(t, errors.Join(os.WriteFile(path, corrupt, 0o644), checkOwner(directory, own, true)))
+		if stamp := testutil.Must(os.ReadFile(path)); !bytes.Equal(stamp, earlier) {
+			t.Fatalf("the stamp is %q after a check, expected %q", stamp, earlier)
+		}
+		testutil.RequireNoError(t, migrateOwner(directory, own))
+		if stamp := testutil.Must(os.ReadFile(path)); !bytes.HasPrefix(stamp, []byte(`{"version":4,`)) {
+			t.Fatalf("the stamp is %q after the migration, expected version 4", stamp)
+		}
 	}
-	testutil.RequireNoError(t, migrateOwner(directory, own))
-	if stamp := testutil.Must(os.ReadFile(path)); !bytes.HasPrefix(stamp, []byte(`{"version":3,`)) {
-		t.Fatalf("the stamp is %q after the migration, expected version 3", stamp)
-	}
-	testutil.RequireNoError(t, writeOwner(directory, own.withVersion(4)))
-	if err := checkOwner(directory, own, true); err == nil || !strings.Contains(err.Error(), "has format version 4") {
-		t.Errorf("checkOwner returned %v, expected a rejection of version 4", err)
+	testutil.RequireNoError(t, writeOwner(directory, own.withVersion(5)))
+	if err := checkOwner(directory, own, true); err == nil || !strings.Contains(err.Error(), "has format version 5") {
+		t.Errorf("checkOwner returned %v, expected a rejection of version 5", err)
 	}
 }
 

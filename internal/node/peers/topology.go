@@ -21,12 +21,15 @@ var errTopologyUnknown = fmt.Errorf("%w: cannot confirm that the node's cluster 
 //
 // It asks the replicas of the first shard and of the active sequencers. A CA gets a share only after a majority of the first shard
 // has loaded it, and every node reports its order shards to them, so each such majority knows both. While there is none, a majority of a
-// sequencer substitutes for it. The checker is safe for concurrent use.
+// sequencer substitutes for it. A frontend that is cut off from a replica calls it through other frontends.
+// The checker is safe for concurrent use.
 type TopologyChecker struct {
 	network *Network
 	// polled is the result of the last successful poll.
 	polled  atomic.Pointer[nodeapi.Topology]
 	reloads chan struct{}
+	// lastRelayName names the last frontend that has relayed a reply, unless it is nil.
+	lastRelayName atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// reportedShardCount is the highest OrderShardCount of any caller.
@@ -41,6 +44,9 @@ func newTopologyChecker(network *Network) *TopologyChecker {
 	c.polled.Store(new(nodeapi.Topology))
 	if network.live.Initial.Member.Group != "" {
 		nodeapi.ExchangeTopology.Handle(network.Mux, c.handleExchange)
+	}
+	if network.live.Initial.Role == config.RoleFrontend {
+		nodeapi.RelayTopology.Handle(network.Mux, c.handleRelay)
 	}
 	return c
 }
@@ -62,6 +68,11 @@ func (c *TopologyChecker) handleExchange(request *nodeapi.Topology, reply func(*
 	reply(&known, nil)
 }
 
+// listTopologyReplicas returns the replicas of the first shard, and then those of the sequencers.
+func listTopologyReplicas(cluster *config.Cluster) []config.Member {
+	return slices.Concat(cluster.ListShardReplicas(0), cluster.ListRole(config.RoleSequencer))
+}
+
 // query merges the replies of the replicas. Unless waitsForAll, it returns once a majority of the first shard has replied.
 func (c *TopologyChecker) query(waitsForAll bool) (*nodeapi.Topology, error) {
 	type result struct {
@@ -69,16 +80,13 @@ func (c *TopologyChecker) query(waitsForAll bool) (*nodeapi.Topology, error) {
 		topology *nodeapi.Topology // nil after an error
 	}
 	cluster := c.network.live.Current().Cluster
-	members := slices.Concat(cluster.ListShardReplicas(0), cluster.ListRole(config.RoleSequencer))
+	members, relays := listTopologyReplicas(cluster), c.selectRelays(cluster)
 	members = slices.DeleteFunc(members, func(member config.Member) bool { return member.Number > cluster.CountVoters(member.Group) })
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	results := make(chan result, len(members))
 	for _, member := range members {
-		nodeapi.ExchangeTopology.Go(c.network.GetCaller(member), c.getLoaded(), topologyTimeout, func(topology *nodeapi.Topology, err error) {
-			if err != nil {
-				topology = nil
-			}
-			results <- result{member.Group, topology}
-		})
+		go func() { results <- result{member.Group, c.exchangeWithReplica(ctx, member, relays)} }()
 	}
 	merged, replyCounts, err := new(nodeapi.Topology), make(map[string]int), errTopologyUnknown
 	for range members {

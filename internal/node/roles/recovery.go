@@ -49,17 +49,17 @@ func (e *Environment) registerRecovery(replica *raftgroup.Replica, sequencer *se
 }
 
 // planRecovery changes nothing.
-func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRequest) (effects []string, needsOverride bool, err error) {
+func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRequest) (effects []string, diagnosis raftgroup.Diagnosis, err error) {
 	if r.sequencer == nil && (len(request.Sequencer.OmittedNodes) > 0 || request.Sequencer.CloseLog > 0 || request.Sequencer.DismissClaim) {
-		return nil, false, fmt.Errorf("%w: --without, --close-log and --dismiss-claim are for the sequencer, and this node is a shard's replica", rpc.ErrRejected)
+		return nil, diagnosis, fmt.Errorf("%w: --without, --close-log and --dismiss-claim are for the sequencer, and this node is a shard's replica", rpc.ErrRejected)
 	}
-	diagnosis, err := awaitLoopResult(ctx, r.loop, r.replica.Diagnose)
+	diagnosis, err = awaitLoopResult(ctx, r.loop, r.replica.Diagnose)
 	if err != nil {
-		return nil, false, err
+		return nil, diagnosis, err
 	}
 	isServing := diagnosis.IsServing
 	if diagnosis.Progress != "" {
-		return nil, false, fmt.Errorf("nothing was changed, because the group may yet recover by itself: %s; wait, and check its status", diagnosis.Progress)
+		return nil, diagnosis, fmt.Errorf("nothing was changed, because the group may yet recover by itself: %s; wait, and check its status", diagnosis.Progress)
 	}
 	if !isServing {
 		reason := cmp.Or(r.replica.Status().Reason, "no leader confirms that the group serves")
@@ -69,18 +69,18 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 		}, diagnosis.Omissions...)
 	}
 	if request.UntilIndex != 0 && isServing {
-		return nil, false, fmt.Errorf("%w: --until-index is for a group that cannot apply its log, and this one serves", rpc.ErrRejected)
+		return nil, diagnosis, fmt.Errorf("%w: --until-index is for a group that cannot apply its log, and this one serves", rpc.ErrRejected)
 	} else if request.UntilIndex != 0 {
 		effects = append(effects, fmt.Sprintf("All replicas discard the commands after index %d.", request.UntilIndex))
 	}
 	if r.sequencer != nil {
 		sequencerEffects, err := r.sequencer.PlanRecovery(ctx, &request.Sequencer, !isServing)
-		return append(effects, sequencerEffects...), !isServing, err
+		return append(effects, sequencerEffects...), diagnosis, err
 	}
 	if !isServing {
 		effects = append(effects, "Key changes, deactivations, suspensions and rules return from the sequencer. The shard fails its open orders, and every name needs a new validation.")
 	}
-	return effects, !isServing, nil
+	return effects, diagnosis, nil
 }
 
 // runRecovery repeats the plan first, so that a rejection changes nothing.
@@ -89,11 +89,11 @@ func (r *recovery) runRecovery(ctx context.Context, request *nodeapi.RecoveryReq
 		return nil, errors.New("another recovery is in progress on this node")
 	}
 	defer r.mutex.Unlock()
-	effects, needsOverride, err := r.planRecovery(ctx, request)
+	effects, diagnosis, err := r.planRecovery(ctx, request)
 	if err != nil || len(effects) == 0 {
 		return nil, err
 	}
-	if needsOverride {
+	if !diagnosis.IsServing {
 		if err := r.overrideWait(ctx, request.UntilIndex); err != nil {
 			return nil, err
 		}
@@ -101,6 +101,9 @@ func (r *recovery) runRecovery(ctx context.Context, request *nodeapi.RecoveryReq
 	}
 	if r.sequencer == nil {
 		return results, nil
+	}
+	if diagnosis.IsQuorumMissing {
+		return results, errors.New("the sequencer has no leader, because most of its replicas do not respond; start them, and repeat the command")
 	}
 	sequencerResults, err := r.sequencer.Recover(ctx, &request.Sequencer)
 	return append(results, sequencerResults...), err

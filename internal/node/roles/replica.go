@@ -30,6 +30,8 @@ func (e *Environment) newRaftConfig() raftgroup.Config {
 		TunePebble: stores.NewPebbleTuner(e.Config.Role), Archive: e.WALArchive,
 		Limits: raftgroup.Limits{ArchiveSnapshotEntries: maxArchivedEntries / uint64(len(e.Config.Cluster.ListGroups()))},
 	}
+	store, _ := e.Config.Cluster.FindWALArchive(built.Group)
+	built.Limits.MaxArchiveLatency = store.MaxLatency
 	if e.Config.Role == config.RoleShard {
 		built.GetBatchDelay = e.Network.Server.GetBatchDelay
 		built.CountDependencies = func() int { return len(e.Live.Current().Cluster.ListActiveCAs()) }

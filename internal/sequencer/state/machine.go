@@ -249,10 +249,7 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 	case c.Reopening != nil:
 		return newRejection(rpc.ErrRejected, "the halt has ended: %s", c.Reopening.AcceptedHalt), nil
 	case c.CheckedHistoryID != 0:
-		m.CheckedHistoryID, m.CheckedEnd = c.CheckedHistoryID, c.CheckedEnd
-		return nil, nil
-	case c.Refutation != nil:
-		m.applyRefutation(c.Refutation)
+		m.CheckedHistoryID = c.CheckedHistoryID
 		return nil, nil
 	case c.HaltReason != "":
 		m.HaltReason, m.CheckedHistoryID = c.HaltReason, 0

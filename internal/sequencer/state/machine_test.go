@@ -239,3 +239,22 @@ func TestCopiedBatchRecordsOfALostHistoryAreReplaced(t *testing.T) {
 		}
 	}
 }
+
+// A replay that deferred more than the original did would shift the positions of all later events.
+func TestCommandOfAnEarlierReleaseDefersNoRenewalWindow(t *testing.T) {
+	for _, defersAllKinds := range []bool{false, true} {
+		m := newTestMachine(t, vfs.NewMem(), "/")
+		m.mustApply(t, Command{Run: newRun(t, 0, 5)})
+		m.getCurrentLog().CertifiedSize = 5
+		event := sequencerapi.Event{Position: m.NextEvent, RenewalWindow: &sequencerapi.RenewalWindow{Start: mtc.NewSerial(1, 0), End: mtc.NewSerial(1, 5), WindowEnd: 1}}
+		batch := m.database.NewIndexedBatch()
+		if err := errors.Join(m.addEvent(batch, event), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			t.Fatal(err)
+		}
+		m.mustApply(t, Command{HaltReason: "rollback"})
+		m.mustApply(t, Command{Restore: &sequencerapi.RestoreStep{DiscardedEvent: &event, DefersAllKinds: defersAllKinds}})
+		if m.NextEvent != event.Position || m.HasDeferredEvents != defersAllKinds {
+			t.Errorf("with DefersAllKinds %t, NextEvent is %#x and HasDeferredEvents is %t", defersAllKinds, m.NextEvent, m.HasDeferredEvents)
+		}
+	}
+}

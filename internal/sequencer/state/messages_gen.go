@@ -143,8 +143,8 @@ func (z *Certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -335,15 +335,6 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OutboxDeletion")
 			return
 		}
-	}
-	o = msgp.AppendUint64(o, uint64(z.CheckedEnd))
-	if z.Refutation == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Refutation.MirrorID)
-		o = msgp.AppendBool(o, z.Refutation.IsRefuted)
 	}
 	return
 }
@@ -851,63 +842,6 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CheckedEnd")
-				return
-			}
-			z.CheckedEnd = mtc.Serial(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Refutation = nil
-		} else {
-			if z.Refutation == nil {
-				z.Refutation = new(Refutation)
-			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Refutation")
-				return
-			}
-			for zb0007 > 0 {
-				z.Refutation.MirrorID, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Refutation", "MirrorID")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Refutation.IsRefuted, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Refutation", "IsRefuted")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1024,12 +958,6 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.OutboxDeletion.Msgsize()
-	}
-	s += msgp.Uint64Size
-	if z.Refutation == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Refutation.MirrorID) + msgp.BoolSize
 	}
 	return
 }
@@ -1394,63 +1322,10 @@ func (z RecordedInterval) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Refutation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.MirrorID)
-	o = msgp.AppendBool(o, z.IsRefuted)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Refutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.MirrorID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MirrorID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsRefuted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsRefuted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Refutation) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.MirrorID) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Reopening) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o, err = z.EventEnd.MarshalMsg(o)
 	if err != nil {
@@ -1459,6 +1334,7 @@ func (z *Reopening) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.HaltReason)
 	o = msgp.AppendString(o, z.AcceptedHalt)
+	o = msgp.AppendBool(o, z.DefersAllKinds)
 	return
 }
 
@@ -1503,6 +1379,14 @@ func (z *Reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DefersAllKinds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DefersAllKinds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1517,7 +1401,7 @@ func (z *Reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reopening) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.AcceptedHalt)
+	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.AcceptedHalt) + msgp.BoolSize
 	return
 }
 
@@ -1748,8 +1632,8 @@ func (z stream) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1790,11 +1674,6 @@ func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
 	o = msgp.AppendUint64(o, z.RestoreID)
 	o = msgp.AppendInt64(o, z.LostNotBefore)
-	o = msgp.AppendUint64(o, uint64(z.CheckedEnd))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RefutedMirrorIDs)))
-	for za0002 := range z.RefutedMirrorIDs {
-		o = msgp.AppendString(o, z.RefutedMirrorIDs[za0002])
-	}
 	return
 }
 
@@ -1998,39 +1877,6 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CheckedEnd")
-				return
-			}
-			z.CheckedEnd = mtc.Serial(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RefutedMirrorIDs")
-			return
-		}
-		if cap(z.RefutedMirrorIDs) >= int(zb0007) {
-			z.RefutedMirrorIDs = (z.RefutedMirrorIDs)[:zb0007]
-		} else {
-			z.RefutedMirrorIDs = make([]string, zb0007)
-		}
-		for za0002 := range z.RefutedMirrorIDs {
-			z.RefutedMirrorIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RefutedMirrorIDs", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2049,9 +1895,6 @@ func (z *summary) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.RefutedMirrorIDs {
-		s += msgp.StringPrefixSize + len(z.RefutedMirrorIDs[za0002])
-	}
+	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Command Seal Certification CRLRecord KeyScanResult RevocationCommand Refutation Reopening summary Log RecordedInterval stream
+//msgp:vartuple Command Seal Certification CRLRecord KeyScanResult RevocationCommand Reopening summary Log RecordedInterval stream
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 
@@ -62,10 +62,6 @@ type Command struct {
 	Restrictions *sequencerapi.RestrictionBatch
 	// OutboxDeletion stands for a field of the second group.
 	OutboxDeletion *sequencerapi.OutboxDeletion
-	// CheckedEnd accompanies CheckedHistoryID, except in the commands of earlier releases.
-	CheckedEnd mtc.Serial
-	// Refutation stands for a field of the second group.
-	Refutation *Refutation
 }
 
 // Seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -93,12 +89,6 @@ type RevocationCommand struct {
 	AuditRecord []byte
 }
 
-// Refutation says that a mirror has claimed a false pending size, or that it has cosigned since.
-type Refutation struct {
-	MirrorID  string
-	IsRefuted bool
-}
-
 // Reopening is a halt that also undoes the moves after log LogNumber.
 type Reopening struct {
 	LogNumber  uint16
@@ -106,6 +96,8 @@ type Reopening struct {
 	HaltReason string
 	// AcceptedHalt is the reason of the halt that this one replaces, or empty.
 	AcceptedHalt string
+	// DefersAllKinds is as in sequencerapi.RestoreStep.
+	DefersAllKinds bool
 }
 
 // KeyScanResult contains revocations that the leader decided: a part of the search for certificates with
@@ -152,10 +144,6 @@ type summary struct {
 	RestoreID uint64
 	// LostNotBefore is that of the last sequencerapi.NextLogRequest after a halt.
 	LostNotBefore int64
-	// CheckedEnd followed the entries when CheckedHistoryID was set.
-	CheckedEnd mtc.Serial
-	// RefutedMirrorIDs are the mirrors whose unsigned pending sizes count for nothing.
-	RefutedMirrorIDs []string
 }
 
 // Log contains the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except

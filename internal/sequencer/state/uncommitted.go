@@ -18,14 +18,14 @@ import (
 
 func (m restorer) discardUncommitted(batch *pebble.Batch, step *sequencerapi.RestoreStep) error {
 	if step.DiscardedRoot == m.getCurrentLog().Root {
-		if err := m.discardUnsealedEntries(batch); err != nil {
+		if err := m.discardUnsealedEntries(batch, step.DefersAllKinds); err != nil {
 			return err
 		}
 	}
 	if discarded := step.DiscardedEvent; discarded != nil {
 		stored, err := readRecord[sequencerapi.Event](batch, makeEventKey(discarded.Position))
 		if err == nil && reflect.DeepEqual(stored, discarded) {
-			err = m.discardEvents(batch, discarded.Position)
+			err = m.discardEvents(batch, discarded.Position, step.DefersAllKinds)
 		}
 		if err != nil {
 			return err
@@ -41,7 +41,7 @@ func (m restorer) discardUncommitted(batch *pebble.Batch, step *sequencerapi.Res
 
 // discardUnsealedEntries lowers the size and the high-water marks, so that shards submit the entries
 // again. The store keeps the entries until an append conflicts with them.
-func (m restorer) discardUnsealedEntries(batch *pebble.Batch) error {
+func (m restorer) discardUnsealedEntries(batch *pebble.Batch, defersAllKinds bool) error {
 	log := m.getCurrentLog()
 	size := max(log.Seal.Size, log.CertifiedSize)
 	first := mtc.NewSerial(m.getLogNumber(), size)
@@ -52,7 +52,7 @@ func (m restorer) discardUnsealedEntries(batch *pebble.Batch) error {
 		}
 		return nil
 	}))
-	if err = errors.Join(err, m.discardEvents(batch, firstEvent)); err != nil {
+	if err = errors.Join(err, m.discardEvents(batch, firstEvent, defersAllKinds)); err != nil {
 		return err
 	}
 	log.Size, log.HasStaleEntries, log.Recorded.End = size, true, min(log.Recorded.End, size)
@@ -91,7 +91,7 @@ func (m *Machine) applyReopening(batch *pebble.Batch, request *Reopening) (any, 
 	if m.CheckedSerial.LogNumber() > number {
 		m.CheckedSerial = 0
 	}
-	return nil, errors.Join(m.RecordCopiedEnd(end), m.discardRanges(batch, mtc.NewSerial(number+1, 0), end), m.discardEvents(batch, request.EventEnd))
+	return nil, errors.Join(m.RecordCopiedEnd(end), m.discardRanges(batch, mtc.NewSerial(number+1, 0), end), m.discardEvents(batch, request.EventEnd, request.DefersAllKinds))
 }
 
 func deleteUnclaimedFrom(batch *pebble.Batch, first mtc.Serial) error {
@@ -106,13 +106,13 @@ func deleteUnclaimedFrom(batch *pebble.Batch, first mtc.Serial) error {
 }
 
 // discardEvents frees the positions from start. It defers the revocations, which another history may have acknowledged.
-func (m *Machine) discardEvents(batch *pebble.Batch, start sequencerapi.EventPosition) error {
+func (m *Machine) discardEvents(batch *pebble.Batch, start sequencerapi.EventPosition, defersAllKinds bool) error {
 	certifiedEnd := mtc.NewSerial(m.getLogNumber(), m.getCurrentLog().CertifiedSize)
 	err := m.visitEvents(batch, start, func(event *sequencerapi.Event) (err error) {
-		if event.RevokedSet != nil { // The stored commands of earlier releases defer no part of a range.
+		if defersAllKinds {
 			*event = event.OmitUncertified(certifiedEnd)
 		}
-		if event.IsDeferrable(certifiedEnd) {
+		if event.IsDeferrable(certifiedEnd) && (defersAllKinds || event.RenewalWindow == nil && event.SetBlock == nil) {
 			err = m.deferEvent(batch, *event)
 		}
 		if event.Revocation != nil {

@@ -44,7 +44,7 @@ func listArchiveMutations() []mutation {
 		},
 		{
 			"term from an unconfirmed clock", "raftgroup/history.go", "if s.config.Loop.CheckClock() != nil {\n\t\ts.historyClock", "if false {\n\t\ts.historyClock",
-			raftTests, seeds, "timeout of|but acknowledged",
+			raftTests, "TestHistoryFollowsOnly", "ahead of the time",
 		},
 		{"terms outrank an override", "raftgroup/history.go", "return id != 0 &&", "return false &&", raftTests, "TestOverrideOutranks", "timeout of|but acknowledged|fork at"},
 		{"suspended head replayed", "raftgroup/replay.go", "case head.IsSuspended &&", "case false &&", raftTests, seeds, "fork at|stale read"},

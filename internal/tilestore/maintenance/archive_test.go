@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
@@ -78,8 +81,13 @@ func TestLostObjectsAreFoundWithoutAClientAndReplaced(t *testing.T) {
 	}
 }
 
+// emptyArchive responds to each read at once, so that an outage affects only the uploads.
+type emptyArchive struct{ storetest.Archive }
+
+func (*emptyArchive) ReadAt(string, []byte, int64) error { return os.ErrNotExist }
+
 func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
-	entries, archive, signer, fs := storetest.NewEntries(t, 2*segmentSize), &storetest.Archive{}, newSigner(t), vfs.NewMem()
+	entries, archive, signer, fs := storetest.NewEntries(t, 2*segmentSize), new(emptyArchive), newSigner(t), vfs.NewMem()
 	log := Log{
 		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{FS: fs, Archive: archive}, entries),
 		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)},
@@ -93,8 +101,8 @@ func TestUnresponsiveArchiveDelaysNoRepair(t *testing.T) {
 		newMaintainer(Policy{HasArchive: true}).Run(ctx, eventloop.SystemClock{}, func() []Log { return []Log{log} })
 	})
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if archive.CountRequests() == 0 {
-			return errors.New("the offload has not started")
+		if archive.CountRequests() < 2 {
+			return errors.New("the uploads have not started")
 		}
 		return nil
 	})
@@ -140,4 +148,22 @@ func TestUnreadableObjectIsRepairedUnlessTheArchiveIsDown(t *testing.T) {
 		}
 	}
 	storetest.RequireEntries(t, log.Store, entries)
+}
+
+func TestUnreadableObjectWithoutASourceStopsNoCosignature(t *testing.T) {
+	log, archive := mirrortest.NewLog(t, 4*segmentSize, mtc.SchemeEd25519Padded), new(rottenArchive)
+	cluster := mirrortest.NewCluster(t, log, 1)
+	m := cluster.Mirrors[0]
+	m.Configure = func(config *mirror.Config) {
+		config.Logs[0].StoreOptions.SegmentHeight, config.Logs[0].StoreOptions.Archive = tilestore.TileHeight, archive
+	}
+	m.Restart(m.Disk)
+	cluster.Certify(3*segmentSize + 1)
+	store := m.Server.GetStore(log.Origin)
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
+	archive.name = "0000000000001.seg"
+	if _, err := store.ReadBundle(1); err == nil || len(store.Repairer.FindUnreadableObjects(t.Context())) != 1 {
+		t.Fatalf("the corrupt segments are %v, expected segment 1; error %v", store.Repairer.CorruptSegments(), err)
+	}
+	cluster.Certify(4 * segmentSize)
 }

@@ -150,7 +150,7 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 			return err
 		})
 		// Readers publish a segment only after its round, which may need this mirror. One failure ends such attempts for the pass.
-		isUnpublished := errors.Is(err, errSourceBehind) && !isPrunedByCA && number >= m.lostCount
+		isUnpublished := errors.Is(err, errSourceBehind) && !isPrunedByCA && number >= m.lostCount && !m.Store.Repairer.IsSuspected(number)
 		if isUnpublished && firstErr == nil && m.repairFromUpload(ctx, number, m.Store.SegmentSize(), func(from tilestore.BundleSource) error {
 			return m.Store.Repairer.RepairSegment(number, from)
 		}) {

@@ -196,6 +196,8 @@ func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []
 		return nil, fs.ErrNotExist
 	case response.Code == minio.NoSuchKey:
 		return nil, errors.New("status 404 without an S3 error document")
+	case response.Code == minio.AccessDenied:
+		return nil, fmt.Errorf("%w: %s", fs.ErrPermission, err.Error())
 	case response.Code == minio.InvalidRange:
 		return nil, io.EOF
 	case err != nil:

@@ -6,4 +6,6 @@
 
 **Fix.** It returns the problem of a suspension without storing it. A poll after the resumption starts the check again. It costs nothing.
 
-**Test.** `TestFinalizationContinuesAfterASuspension`.
+An independent check of recorded histories (model-labelled) then found that a finalization which met the suspension got 403, although its certificate was issued after the resumption. It now gets the order, as `processing`.
+
+**Tests.** `TestFinalizationContinuesAfterASuspension`, `TestFinalizationThatMeetsASuspensionIsProcessing`.

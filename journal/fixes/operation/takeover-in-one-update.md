@@ -8,6 +8,8 @@ restart, the new CA had all names without the blocked keys, and certified a comp
 **Fix.** Without stored shares, the first CA has the names even if it is retired, and `set-shares` needs `--force` to take names from a retired CA. An update must also keep one CA active that was
 active before. That check alone would not have been enough: two updates and a restart had the same result.
 
-**Cost.** A cluster whose first CA was retired without any `set-shares` needs that command.
+The first version stopped a cluster that an earlier release had left in that state, as an independent test of the upgrade showed (model-labelled). So a CA whose log has entries keeps the names.
 
-**Tests.** `TestRetirementGivesNoCAAShare`, `TestInvalidChangeOfTheCAsWritesNothing`.
+**Cost.** In such a cluster, a starting frontend issues only once that CA's sequencer has responded.
+
+**Tests.** `TestRetirementGivesNoCAAShare`, `TestCAThatHasIssuedWithoutSharesKeepsTheNames`, `TestInvalidChangeOfTheCAsWritesNothing`.

@@ -8,6 +8,6 @@
 **Cause.** The merge identified a CA by a file name, or the first one by its position.
 
 **Fix.** A name identifies a CA only in an entry that `mtca init` has written. Otherwise the merge compares the ID and key of the certificates. The update fails if a new CA's file name is taken, or if an
-unreadable certificate may be that of a CA whose settings change. An entry that the operator has removed stays removed.
+unreadable certificate may be that of a CA whose settings change, and [its URLs do not decide that](update-rejected-moved-mirror-certificate.md). An entry that the operator has removed stays removed.
 
 **Tests.** `TestRetirementFreezesOnlyTheRetiredCA`, `TestActivationKeepsTheCertificateOfAnotherOperator`.

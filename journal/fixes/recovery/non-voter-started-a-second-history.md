@@ -10,4 +10,7 @@
 
 **Failed attempts.** The test passed without the fix until the non-voters joined last, which needs staggered ticks.
 
+**What it caused.** At 25c75039, seed 1499 of `TestArchiveSeeds` rolls all disks back and then delivers a heartbeat of the lost leader. The non-voter's term is now lower than that leader's, so Raft panics on a commit index
+beyond the log. The replica halts, and rejoins 0.5 s later. Dropping such a heartbeat would leave a replica that has really lost entries without the restart that repairs it, so this is open.
+
 **Test.** `TestLateNonVoterStartsNoHistoryAfterAnOverride`.

@@ -7,6 +7,6 @@
 **Fix.** The command asks all replicas until the group serves, asks for it or has stalled; see [the design](../../missing-head.md). `--until-index` needs the index before an entry that has failed
 in a running process. A failure of storage does not count, because a replica may have applied that entry before its restart.
 
-**Cost.** Without an advice, the command takes up to 6 s longer.
+**Cost.** Without an advice, the command takes up to 6 s longer. On a sequencer without a quorum it no longer waits 15 s for a leader.
 
 **Tests.** `TestDiagnosisAwaitsAGroupThatRecoversByItself`, `TestOverrideOnARestartedFollowerSparesAGroupThatServes`, `TestDiscardAcceptsOnlyTheIndexBeforeAFailure`, `TestDiscardDependsOnTheCauseOfTheFailure`, `TestReplaySeeds`.

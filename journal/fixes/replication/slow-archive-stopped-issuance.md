@@ -7,7 +7,7 @@
 **Fix.** The leader sums the latency above 250 ms, announces the suspension in the archive, and reports the latency; see [the design](../../archive-suspension.md).
 20 of 20 orders finish within 10 s.
 
-**Cost.** A store whose appends usually take over 250 ms stays suspended, so it is no complete backup. The leader probes it with up to 4 empty entries a second.
+**Cost.** A store whose appends usually take over 250 ms stays suspended, so it is no complete backup, unless the operator raises `max_latency`. The leader probes it with up to 4 empty entries a second.
 
 **Side effect.** The changed timing showed that a leader waited 0.2 s before it acted on corruption, and forgot it if its term ended meanwhile. It now acts at once.
 

@@ -9,4 +9,5 @@ and then its lost archive or a lost disk returned and replaced what it had ackno
 
 **Cost.** A replica with an unconfirmed clock delays a restart of its whole group by 2 s, and rejects an override.
 
-**Tests.** `runRecoveryAfterWrongClock` in `TestArchiveSeeds`, `TestOverrideOutranksTheTermsOfWrongClocks`.
+**Tests.** `runRecoveryAfterWrongClock` in `TestArchiveSeeds`, `TestOverrideOutranksTheTermsOfWrongClocks`, `TestHistoryFollowsOnlyAConfirmedClock`,
+`TestOverrideNeedsAConfirmedClock`. The 40 default seeds pass with only the first half of the fix removed, so that mutation names a directed test.

@@ -14,6 +14,9 @@ Incidents need no special case for members of a range.
 | List a range's serial numbers in all 16 partitions, without reading the log | Only 65,536 fit. It remains for the serial numbers of a lost history, whose expiry is unknown. |
 | No limit | 400 MB of CRLs for 10 million certificates |
 
+The first version took every serial number after the end of a recovered log for a possible lost certificate. An independent test (model-labelled) made all CRLs critical with a range of three certificates
+across that end. Such a range now stops at the last entry if the log matches the readers' copies (`TestRangeAcrossARecoveredLogHasOnlyItsCertificates`).
+
 **Cost.** Each leadership reads up to 1,048,576 entries once, and keeps 32 bytes for each. Beyond the limit, software without the extension accepts no certificate of the affected partitions. That includes
 `mtca verify --crl` and `mtca monitor` of earlier releases, which reject any critical extension.
 

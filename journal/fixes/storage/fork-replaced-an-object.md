@@ -5,5 +5,7 @@
 - **Cause.** An upload to the bucket replaced any object of that name.
 - **Fix.** A segment beyond the node's checkpoint stays on the disk if its object has another root.
 - **Rejected.** Offloading only published segments: a mirror whose disk is smaller than the log could never catch up.
+- **Failed attempt.** Any error of that read, or of the bucket's record of pruning, first ended the offload. An independent test showed that a bucket without the permission to list, which denies
+  the reads of missing objects, then got no segment (`TestOffloadNeedsNoPermissionToList`).
 - **Cost.** One range request for each segment that is offloaded during a catch-up.
 - **Test.** `TestUnpublishedSegmentReplacesNoObjectOfAnotherBranch`.
