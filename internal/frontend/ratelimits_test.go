@@ -295,7 +295,7 @@ func (n *testNode) finalizeWithoutTimeout(accountURL string, id shardapi.OrderID
 	return err
 }
 
-func TestKnownIssueDelayedStartKeepsTheKeyOfARejectedFinalization(t *testing.T) {
+func TestFinalizationWhoseStartIsDelayedIsNotRejectedByALimit(t *testing.T) {
 	first, second := startNodes(t, 2, func(settings *Settings) {
 		settings.AccountShardCount = 1 // The counters are on the first shard.
 		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
@@ -318,11 +318,10 @@ func TestKnownIssueDelayedStartKeepsTheKeyOfARejectedFinalization(t *testing.T) 
 	err := first.finalizeWithoutTimeout(owner.URL, id, name)
 	close(released)
 	<-stored
-	var violation error
-	if status := testutil.Must(shardapi.GetOrder.Call(second.view.GetShard(1), &shardapi.OrderRequest{ID: id}, time.Minute)).State.CurrentStatus(); err != nil && status != acme.StatusReady {
-		violation = fmt.Errorf("the order is %s after a response with status %d", status, toProblem(err).Status)
+	testutil.RequireNoError(t, err)
+	if status := testutil.Must(shardapi.GetOrder.Call(second.view.GetShard(1), &shardapi.OrderRequest{ID: id}, time.Minute)).State.CurrentStatus(); status != acme.StatusProcessing {
+		t.Errorf("the order is %s, expected processing", status)
 	}
-	testutil.ExpectFailure(t, violation, "the order is processing after a response with status 429")
 }
 
 func TestSlowFinalizationBeyondALimitKeepsItsOrder(t *testing.T) {

@@ -120,8 +120,9 @@ func (f *finalizer) checkCertificateKey(ctx *call.Context, signer *accounts.Acco
 	return err
 }
 
-// notRejected marks a finalization that has reached its commit. It is never returned.
-var notRejected = new(acme.Problem)
+// notRejected marks a finalization that has reached its commit, and startSent one that has sent its start to the shard.
+// Neither is ever returned.
+var notRejected, startSent = new(acme.Problem), new(acme.Problem)
 
 // newFinalizationJob resumes a finalization if origin is nil.
 func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState, publicKeyInfo []byte, origin *finalizeRequest) job[shardapi.OrderReply] {
@@ -159,7 +160,11 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	fail := func(problem *acme.Problem) (*reply, error) {
 		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, call.CommitTimeout)
 	}
-	// rejection is the problem of a rate limit, after which the job stores nothing, or notRejected during the commit.
+	sendStart := func(timeout time.Duration) (*reply, error) {
+		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, timeout)
+	}
+	// rejection ends as startSent, or as the problem of a rate limit, after which the job stores nothing. Before that it is nil,
+	// or notRejected during the commit.
 	var rejection atomic.Pointer[acme.Problem]
 	labelCount := 0
 	for _, identifier := range state.Order.Identifiers {
@@ -171,13 +176,13 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			callTime := time.Now()
 			if rejection.Load() == nil { // A rate limit leaves a ready order ready, but makes a processing one invalid.
-				rejection.CompareAndSwap(nil, f.findReachedLimit(signer, &state.Order, min(timeout/2, cluster.OptionalShardTimeout)))
+				rejection.CompareAndSwap(nil, cmp.Or(f.findReachedLimit(signer, &state.Order, min(timeout/2, cluster.OptionalShardTimeout)), startSent))
 			}
-			if problem := rejection.Load(); problem != nil && problem != notRejected {
+			rejection.CompareAndSwap(notRejected, startSent)
+			if problem := rejection.Load(); problem != startSent {
 				return nil, problem
 			}
-			timeout -= time.Since(callTime)
-			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, timeout)
+			return sendStart(timeout - time.Since(callTime))
 		},
 		reserve: func(*call.Context) (*quota.Event, error) { return new(quota.Event), nil }, // The limits apply at the commit.
 		check: func(ctx context.Context, _ *quota.Event) (func() (*reply, error), error) {
@@ -190,7 +195,7 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 				recordUndecided(f.recorder, audit.KindCAAUndecided, address, &state.Order, state.Order.Identifiers, "", issuance.CAAEvidence, problem)
 				return nil, problem
 			}
-			if !rejection.CompareAndSwap(nil, notRejected) {
+			if !rejection.CompareAndSwap(nil, notRejected) && rejection.Load() != startSent {
 				return nil, rejection.Load()
 			}
 			if problem != nil {
@@ -211,11 +216,13 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 				current, err := f.commitWithinLimits(&call.Context{StartTime: time.Now()}, signer, &state.Order, commit)
 				if problem := findRateLimitProblem(err); problem != nil && requestTime.IsZero() {
 					return fail(problem) // No response to a poll can report it.
-				} else if problem != nil {
-					rejection.Store(problem) // A late markStarted must leave the order ready.
+				} else if problem != nil && !rejection.CompareAndSwap(notRejected, problem) {
+					// The start may still be on its way. Finalize must not read "ready", which would make the problem its response.
+					_, startErr := sendStart(call.CommitTimeout)
+					return nil, cmp.Or(startErr, err)
 				}
 				if errors.Is(err, accounts.ErrSuspended) && !requestTime.IsZero() { // A 403 would be wrong, since the order continues after the resumption.
-					return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted, StartTime: startTime}, call.CommitTimeout)
+					return sendStart(call.CommitTimeout)
 				}
 				return current, err
 			}, nil
