@@ -18,29 +18,37 @@ const (
 	forwardTimeout = MaxDelay + time.Second
 )
 
-// delayQueue is a timing wheel of the delayed responses of one socket.
-type delayQueue struct {
-	conn  *ipv4.PacketConn
+// delayQueue is a timing wheel of delayed responses.
+type delayQueue[Response any] struct {
 	start time.Time
 
 	mutex    sync.Mutex
-	slots    [MaxDelay/delayTick + 1][]ipv4.Message // indexed by tick, modulo their count
-	nextTick int                                    // the first that was not sent
+	slots    [MaxDelay/delayTick + 1][]Response // indexed by tick, modulo their count
+	nextTick int                                // the first that was not sent
 }
 
-func (q *delayQueue) addResponse(response []byte, address net.Addr, delay time.Duration) {
+// startDelayQueue passes the responses of each tick to send, until ctx ends. It returns nil if s delays no response.
+func startDelayQueue[Response any](ctx context.Context, s *Server, send func(due []Response)) *delayQueue[Response] {
+	if s.config.SelectDelay == nil {
+		return nil
+	}
+	q := &delayQueue[Response]{start: time.Now()}
+	s.workers.Go(func() { q.sendDueResponses(ctx, send) })
+	return q
+}
+
+func (q *delayQueue[Response]) addResponse(response Response, delay time.Duration) {
 	dueTick := int((time.Since(q.start) + delay) / delayTick)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	slot := &q.slots[min(max(dueTick, q.nextTick), q.nextTick+len(q.slots)-1)%len(q.slots)]
-	*slot = append(*slot, ipv4.Message{Buffers: [][]byte{response}, Addr: address})
+	*slot = append(*slot, response)
 }
 
-// sendDueResponses runs until ctx ends.
-func (q *delayQueue) sendDueResponses(ctx context.Context) {
+func (q *delayQueue[Response]) sendDueResponses(ctx context.Context, send func(due []Response)) {
 	ticker := time.NewTicker(delayTick)
 	defer ticker.Stop()
-	var due []ipv4.Message
+	var due []Response
 	for {
 		select {
 		case <-ctx.Done():
@@ -53,7 +61,7 @@ func (q *delayQueue) sendDueResponses(ctx context.Context) {
 			due, *slot = append(due, *slot...), nil
 		}
 		q.mutex.Unlock()
-		sendResponses(q.conn, due)
+		send(due)
 	}
 }
 

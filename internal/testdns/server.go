@@ -7,10 +7,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -148,11 +146,7 @@ func (s *Server) closeSockets() error {
 
 func (s *Server) serveUDP(ctx context.Context, socket *net.UDPConn) {
 	conn := ipv4.NewPacketConn(socket)
-	var delayed *delayQueue
-	if s.config.SelectDelay != nil {
-		delayed = &delayQueue{conn: conn, start: time.Now()}
-		s.workers.Go(func() { delayed.sendDueResponses(ctx) })
-	}
+	delayed := startDelayQueue(ctx, s, func(due []ipv4.Message) { sendResponses(conn, due) })
 	nameBuffer := make([]byte, maxNameSize)
 	queries, responses := make([]ipv4.Message, batchSize), make([]ipv4.Message, batchSize)
 	for index := range batchSize {
@@ -185,61 +179,11 @@ func (s *Server) serveUDP(ctx context.Context, socket *net.UDPConn) {
 			switch {
 			case len(response.Buffers[0]) == 0:
 			case delay > 0:
-				delayed.addResponse(bytes.Clone(response.Buffers[0]), client, delay)
+				delayed.addResponse(ipv4.Message{Buffers: [][]byte{bytes.Clone(response.Buffers[0])}, Addr: client}, delay)
 			default:
 				responseCount++
 			}
 		}
 		sendResponses(conn, responses[:responseCount])
 	}
-}
-
-func (s *Server) acceptTCP(ctx context.Context) {
-	for {
-		conn, err := s.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			continue
-		}
-		s.workers.Go(func() {
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			for s.respondToTCPQuery(ctx, conn) == nil {
-			}
-		})
-	}
-}
-
-func (s *Server) respondToTCPQuery(ctx context.Context, conn net.Conn) error {
-	if err := conn.SetDeadline(time.Now().Add(tcpIdleTimeout)); err != nil {
-		return err
-	}
-	var length [2]byte
-	if _, err := io.ReadFull(conn, length[:]); err != nil {
-		return err
-	}
-	query := make([]byte, binary.BigEndian.Uint16(length[:]))
-	if _, err := io.ReadFull(conn, query); err != nil {
-		return err
-	}
-	// Responses may leave in another order than their queries came (RFC 7766, Section 6.2.1.1).
-	switch authority, delay := s.routeQuery(nil, query); {
-	case authority.IsValid():
-		s.workers.Go(func() { _ = writeTCPResponse(conn, forwardQuery(ctx, authority, query)) })
-	case delay > 0:
-		time.AfterFunc(delay, func() { _ = writeTCPResponse(conn, s.buildResponse(nil, nil, query, true)) })
-	default:
-		return writeTCPResponse(conn, s.buildResponse(nil, nil, query, true))
-	}
-	return nil
-}
-
-func writeTCPResponse(conn net.Conn, response []byte) error {
-	if len(response) == 0 {
-		return nil
-	}
-	_, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(response))), response...))
-	return err
 }
