@@ -24,7 +24,7 @@ never a wrong one, and the alternative is to serve nothing for good. Unfreezing 
 |---|---|---|
 | `sign-subtree` outside the exempt subtrees | 200/s in all | 200/s for each CA |
 | Protected connections | 64, at 3 or more for each CA | 512 |
-| The disk | One CA could fill it, which stops all cosignatures | In the last tenth, the CAs above the mean size get 503 |
+| The disk | One CA could fill it, which stops all cosignatures | In the last tenth, the CAs above [an equal share](fixes/mirrors/nearly-full-disk-stopped-a-small-ca.md) get 503 |
 | CPU time and fsync | The scheduler's and the kernel's choice | The same |
 
 A fixed quota for each CA was rejected: CAs differ in size by orders of magnitude, and the list gives no size. Directories are measured only while the disk is that full.

@@ -23,18 +23,24 @@ func (m *Mirror) startDiskCheck() {
 	}
 }
 
-// checkDiskShares measures the logs only while the reserve is in use. A CA's share is then the mean of all CAs' sizes.
+// checkDiskShares measures the logs only while the reserve is in use. The CAs then have equal shares of the space that
+// logs can use, which is their size and the free space. Other files and reserved blocks may take most of the disk.
 func (m *Mirror) checkDiskShares(logs []*mirroredLog) {
-	sizes, totalSize := make(map[mtc.TrustAnchorID]int64), int64(0)
+	sizes, capacity := make(map[mtc.TrustAnchorID]int64), int64(0)
 	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil && usage.AvailBytes < usage.TotalBytes/diskReserveDivisor {
+		capacity = int64(usage.AvailBytes)
 		for _, log := range logs {
 			size := measureDirectory(m.config.FS, log.directory)
 			sizes[log.Verifier.ID()] += size
-			totalSize += size
+			capacity += size
 		}
 	}
 	for _, log := range logs {
-		log.isOverDiskShare.Store(sizes[log.Verifier.ID()]*int64(len(sizes)) > totalSize)
+		size := sizes[log.Verifier.ID()]
+		isOver := size*int64(len(sizes)) > capacity
+		if wasOver := log.isOverDiskShare.Swap(isOver); isOver && !wasOver {
+			log.logger.Warn("not cosigning", "error", errOverDiskShare, "ca_bytes", size, "share_bytes", capacity/int64(len(sizes)))
+		}
 	}
 }
 

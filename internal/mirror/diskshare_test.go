@@ -13,25 +13,41 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// filledFS reports a disk of 100 bytes.
+// filledFS reports the given usage of its disk.
 type filledFS struct {
 	vfs.FS
 	availableBytes *uint64
+	totalBytes     uint64
 }
 
 func (f filledFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: *f.availableBytes, TotalBytes: 100}, nil
+	return vfs.DiskUsage{AvailBytes: *f.availableBytes, TotalBytes: f.totalBytes}, nil
 }
 
-func TestLargestCADoesNotFillTheDiskForOthers(t *testing.T) {
-	cluster, availableBytes := mirrortest.NewCluster(t, mirrortest.NewLog(t, 600, mtc.SchemeEd25519Padded), 1), uint64(10)
+// startMirrorOfTwoCAs returns a cluster of one mirror, whose second CA has no entries.
+func startMirrorOfTwoCAs(t *testing.T, availableBytes *uint64, totalBytes uint64) *mirrortest.Cluster {
+	cluster := mirrortest.NewCluster(t, mirrortest.NewLog(t, 600, mtc.SchemeEd25519Padded), 1)
 	m, other := cluster.Mirrors[0], mirrortest.NewLogOf(t, "32473.9", mtc.SchemeEd25519Padded)
 	m.Configure = func(config *mirror.Config) {
 		added := config.Logs[0]
 		added.Origin, added.Verifier, added.FloorFromCheckpoint, added.SourcePath = other.Origin, other.Signer.Verifier(), true, "/9"
-		config.FS, config.Logs = filledFS{config.FS, &availableBytes}, append(config.Logs, added)
+		config.FS, config.Logs = filledFS{config.FS, availableBytes, totalBytes}, append(config.Logs, added)
 	}
 	m.Restart(m.Disk)
+	return cluster
+}
+
+func TestSmallLogGrowsOnADiskThatOtherFilesHaveNearlyFilled(t *testing.T) {
+	cluster := startMirrorOfTwoCAs(t, new(uint64(9<<30)), 100<<30)
+	cluster.Certify(300)
+	cluster.Run(2 * time.Second)
+	cluster.Certify(600)
+}
+
+func TestLargestCADoesNotFillTheDiskForOthers(t *testing.T) {
+	availableBytes := uint64(10)
+	cluster := startMirrorOfTwoCAs(t, &availableBytes, 100)
+	m := cluster.Mirrors[0]
 	cluster.Certify(300)
 	availableBytes = 9
 	cluster.Run(2 * time.Second)
