@@ -100,6 +100,7 @@ type Workload struct {
 	OrderTimeout   time.Duration `default:"${order_timeout=30s}" help:"Time from arrival after which a subscriber gives up."`
 	RequestTimeout time.Duration `default:"8s" help:"Time after which a request moves to another frontend."`
 	MaxInFlight    int           `default:"15000" help:"Bound on concurrent orders of each stream. An arrival beyond it is a miss."`
+	MaxConnections int           `placeholder:"N" help:"Bound on the subscribers' open connections. An order that needs another is dropped. Default: 80% of the file descriptor limit, which leaves the rest to the sites."`
 }
 
 // Config is the input of New.
@@ -159,6 +160,7 @@ func (w *Workload) Check() error {
 	require(w.OrderTimeout > 0, "order-timeout", w.OrderTimeout, "more than 0s")
 	require(w.RequestTimeout > 0, "request-timeout", w.RequestTimeout, "more than 0s")
 	require(w.MaxInFlight > 0, "max-in-flight", w.MaxInFlight, "at least 1")
+	require(w.MaxConnections >= 0, "max-connections", w.MaxConnections, "at least 1, or 0 for the default")
 	require(!w.SourcePrefix.IsValid() || w.SourcePrefix.Addr().Is4(), "source-prefix", w.SourcePrefix, "an IPv4 prefix")
 	require(w.Population == "" || w.RenewalFraction > 0 && w.RenewAfter == 0, "population", w.Population, "with it a --renewal-fraction above 0, and no --renew-after")
 	require(!slices.ContainsFunc(w.Generators, func(address netip.Addr) bool { return !address.Is4() }), "generators", w.Generators, "IPv4 addresses")

@@ -127,22 +127,30 @@ func (r *http1Response) addField(name string, value []byte) {
 	}
 }
 
-// readChallengeRequest reads the head of a GET request into buffer, and returns its host and target, or empty strings.
-func readChallengeRequest(reader io.Reader, buffer []byte) (host, target string) {
+// challengeRequest is what a site needs of a validation's request.
+type challengeRequest struct {
+	host, target     string // empty unless it is a GET request
+	closesConnection bool
+}
+
+// readChallengeRequest reads the head of a request into buffer.
+func readChallengeRequest(reader io.Reader, buffer []byte) (request challengeRequest) {
 	size := 0
 	for !bytes.Contains(buffer[:size], []byte(headEnd)) {
 		count, err := reader.Read(buffer[size:])
 		if size += count; err != nil || count == 0 {
-			return "", ""
+			return challengeRequest{closesConnection: true}
 		}
 	}
 	head, isGET := strings.CutPrefix(string(buffer[:size]), "GET ")
 	for line := range strings.SplitSeq(head, "\r\n") {
-		if name, value, _ := strings.Cut(line, ":"); isGET && strings.EqualFold(name, "Host") {
-			host, _, _ = strings.Cut(strings.TrimSpace(value), ":")
-			target, _, _ = strings.Cut(head, " ")
-			return host, target
+		switch name, value, _ := strings.Cut(line, ":"); {
+		case isGET && request.host == "" && strings.EqualFold(name, "Host"):
+			request.host, _, _ = strings.Cut(strings.TrimSpace(value), ":")
+			request.target, _, _ = strings.Cut(head, " ")
+		case strings.EqualFold(name, "Connection"):
+			request.closesConnection = strings.EqualFold(strings.TrimSpace(value), "close")
 		}
 	}
-	return "", ""
+	return request
 }

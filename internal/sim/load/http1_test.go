@@ -32,9 +32,9 @@ func TestEveryFormOfAResponseGivesTheSameResult(t *testing.T) {
 }
 
 func TestChallengeRequestMayArriveInParts(t *testing.T) {
-	input := iotest.OneByteReader(strings.NewReader("GET /a/b HTTP/1.1\r\nAccept: */*\r\nhost: a.test:80\r\n\r\n"))
-	if host, target := readChallengeRequest(input, make([]byte, 100)); host != "a.test" || target != "/a/b" {
-		t.Errorf("host is %q and target %q", host, target)
+	input := iotest.OneByteReader(strings.NewReader("GET /a/b HTTP/1.1\r\nAccept: */*\r\nhost: a.test:80\r\nConnection: close\r\n\r\n"))
+	if request := readChallengeRequest(input, make([]byte, 100)); request != (challengeRequest{"a.test", "/a/b", true}) {
+		t.Errorf("the request is %+v", request)
 	}
 }
 
@@ -47,8 +47,8 @@ func FuzzHTTP1Messages(f *testing.F) {
 		if _, _ = reader.Peek(1); response.read(reader, http.MethodPost) == nil && len(response.Body) >= len(message) {
 			t.Errorf("%q has the body %q", message, response.Body)
 		}
-		if host, target := readChallengeRequest(strings.NewReader(message), make([]byte, 64)); host != "" && !strings.HasPrefix(message, "GET "+target) {
-			t.Errorf("%q has the target %q", message, target)
+		if request := readChallengeRequest(strings.NewReader(message), make([]byte, 64)); request.host != "" && !strings.HasPrefix(message, "GET "+request.target) {
+			t.Errorf("%q has the target %q", message, request.target)
 		}
 	})
 }

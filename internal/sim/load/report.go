@@ -95,6 +95,8 @@ type Summary struct {
 	OfferedPerSecond      float64 `json:"offered_per_second"`
 	CertificatesPerSecond float64 `json:"certificates_per_second"`
 	Misses                int64   `json:"misses"`
+	// GeneratorMisses is the part of Misses with OutcomeDropped. It says nothing about the server.
+	GeneratorMisses int64 `json:"generator_misses"`
 	// P50, P99 and P999 count a miss, of Report.Failing too, as infinitely slow, and are null if they fall on one.
 	P50  *float64 `json:"p50_seconds"`
 	P99  *float64 `json:"p99_seconds"`
@@ -155,6 +157,7 @@ func (r *Report) summarize() {
 		OfferedPerSecond:      divideOrZero(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Failing.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
 		CertificatesPerSecond: divideOrZero(float64(r.Delivered), r.DurationSeconds),
 		Misses:                misses,
+		GeneratorMisses:       r.Orders.Outcomes[OutcomeDropped] + r.Failing.Outcomes[OutcomeDropped],
 		P50:                   r.Orders.Latencies.ComputeQuantile(0.5, misses),
 		P99:                   r.Orders.Latencies.ComputeQuantile(0.99, misses),
 		P999:                  r.Orders.Latencies.ComputeQuantile(0.999, misses),

@@ -54,6 +54,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(writer, "  refused\t%d %q\n", r.Traffic.RejectionReasons[reason], reason)
 	}
 	fmt.Fprintf(writer, "generator lag\tat most %.3f s\n", summary.Lag)
+	fmt.Fprintf(writer, "misses\t%d of the server; %d that the generator dropped\n", summary.Misses-summary.GeneratorMisses, summary.GeneratorMisses)
 	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)
 	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {
 		fmt.Fprintf(writer, "first %s\t%q\n", outcome, r.Examples[outcome])

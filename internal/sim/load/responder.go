@@ -72,7 +72,8 @@ type responder struct {
 	accounts  *accountSet
 	records   textRecords
 	isSlow    atomic.Bool // the setup runs without delays
-	closed    chan struct{}
+	lifetime  context.Context
+	cancel    context.CancelFunc
 	listener  net.Listener
 	accepting sync.WaitGroup
 	workers   workerpool.Pool
@@ -94,12 +95,13 @@ func startResponder(config *Config, accounts *accountSet) (*responder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http01-listen: %w", err)
 	}
-	r := &responder{config: config, accounts: accounts, closed: make(chan struct{}), listener: listener}
+	r := &responder{config: config, accounts: accounts, listener: listener}
 	if target.DNSListen.IsValid() {
 		if r.dns, err = testdns.Start(r.newDNSConfig()); err != nil {
 			return nil, errors.Join(fmt.Errorf("--dns-listen: %w", err), listener.Close())
 		}
 	}
+	r.lifetime, r.cancel = context.WithCancel(context.Background())
 	r.accepting.Go(r.acceptConnections)
 	return r, nil
 }
@@ -134,17 +136,31 @@ func (r *responder) acceptConnections() {
 func (r *responder) serveConnection(conn net.Conn) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(2 * hangDuration)) // After an error, the read fails too.
+	defer context.AfterFunc(r.lifetime, func() { _ = conn.Close() })()
 	buffer := messageBufferPool.Get().(*[]byte)
-	host, target := readChallengeRequest(conn, (*buffer)[:cap(*buffer)])
+	request := readChallengeRequest(conn, (*buffer)[:cap(*buffer)])
 	messageBufferPool.Put(buffer)
-	status, body := r.respondToChallenge(host, target)
+	connectionOption := "keep-alive"
+	if request.closesConnection {
+		connectionOption = "close"
+	}
+	status, body := r.respondToChallenge(conn, request.host, request.target)
 	response := appendStrings(make([]byte, 0, 256), "HTTP/1.1 ", status, "\r\nServer: mtca-sim\r\nDate: ")
 	response = appendStrings(time.Now().UTC().AppendFormat(response, http.TimeFormat), "\r\nContent-Type: text/plain; charset=utf-8",
-		"\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\nConnection: close", headEnd, body)
+		"\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\nConnection: ", connectionOption, headEnd, body)
 	_, _ = conn.Write(response) // The server reports a failed validation.
+	if !request.closesConnection {
+		waitForInput(conn) // as nginx does
+	}
 }
 
-func (r *responder) respondToChallenge(host, target string) (status, body string) {
+// waitForInput returns when the peer sends or closes, or after hangDuration.
+func waitForInput(conn net.Conn) {
+	_ = conn.SetReadDeadline(time.Now().Add(hangDuration)) // After an error, the read fails too.
+	_, _ = conn.Read(make([]byte, 1))
+}
+
+func (r *responder) respondToChallenge(conn net.Conn, host, target string) (status, body string) {
 	const notFound = "404 Not Found"
 	site, isSite := parseSite(host)
 	token, isChallenge := strings.CutPrefix(target, acmeclient.HTTP01PathPrefix)
@@ -152,10 +168,7 @@ func (r *responder) respondToChallenge(host, target string) (status, body string
 		return notFound, ""
 	}
 	if site.defect == defectHang {
-		select {
-		case <-time.After(hangDuration):
-		case <-r.closed:
-		}
+		waitForInput(conn) // A server that gives up frees the descriptor.
 		return notFound, ""
 	}
 	if r.config.SiteDelay > 0 && r.isSlow.Load() {
@@ -174,7 +187,7 @@ func (r *responder) respondToChallenge(host, target string) (status, body string
 
 // Close stops both servers.
 func (r *responder) Close() error {
-	close(r.closed)
+	r.cancel()
 	err := r.listener.Close()
 	r.accepting.Wait()
 	r.workers.Close()

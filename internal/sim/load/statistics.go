@@ -26,7 +26,7 @@ const (
 	OutcomeConnection      Outcome = "connection_error"
 	OutcomeInvalid         Outcome = "invalid" // a correct order became invalid
 	OutcomeError           Outcome = "error"   // any other error response
-	OutcomeDropped         Outcome = "dropped" // not sent, because MaxInFlight orders were in progress
+	OutcomeDropped         Outcome = "dropped" // by the generator, at MaxInFlight, MaxConnections or a limit of its machine
 	OutcomeWrong           Outcome = "wrong"   // a bad certificate, or acceptance of a wrong challenge response
 )
 
@@ -48,6 +48,8 @@ func classifyError(err error, mustFail bool) Outcome {
 		return OutcomeIssued
 	case errors.Is(err, errWrongResponse):
 		return OutcomeWrong
+	case isGeneratorFailure(err):
+		return OutcomeDropped
 	case isInvalid && mustFail:
 		return OutcomeExpectedFailure
 	case isInvalid:

@@ -20,6 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/socketloop"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 const (
@@ -64,6 +65,7 @@ type frontend struct {
 	handshakeSlots *handshakeSlots                // shared by all frontends
 	requestTimeout time.Duration
 	traffic        *traffic
+	budget         *connectionBudget // shared by all frontends
 	ports          portGuard
 	sharedHTTP2    [sharedHTTP2Count]http2Dialer
 	// nextTrial is 0 if the last request got a response, and otherwise in Unix nanoseconds.
@@ -91,6 +93,9 @@ func (f *frontend) computeDeadline(ctx context.Context) time.Time {
 
 // connect returns a connection after its handshake, with deadline set.
 func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline time.Time) (_ net.Conn, err error) {
+	if err := f.budget.acquireConnection(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	defer func() {
@@ -103,15 +108,17 @@ func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline
 		plain, err = socketloop.Adopt(plain)
 	}
 	if err != nil {
+		f.budget.releaseConnection()
 		return nil, err
 	}
 	f.traffic.connections.Add(1)
-	var conn net.Conn = countingConn{plain, f.traffic}
+	counted := &countingConn{Conn: plain, traffic: f.traffic, budget: f.budget}
+	var conn net.Conn = counted
 	if err = conn.SetDeadline(deadline); err == nil && len(f.tlsConfigs) > 0 {
 		conn, err = f.handshakeSlots.performHandshake(conn, f.tlsConfigs[profile], deadline)
 	}
 	if err != nil {
-		plain.Close()
+		counted.Close()
 		return nil, err
 	}
 	return conn, nil
@@ -119,16 +126,25 @@ func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline
 
 type countingConn struct {
 	net.Conn
-	traffic *traffic
+	traffic  *traffic
+	budget   *connectionBudget
+	isClosed atomic.Bool
 }
 
-func (c countingConn) Read(buffer []byte) (int, error) {
+func (c *countingConn) Close() error {
+	if !c.isClosed.Swap(true) {
+		defer c.budget.releaseConnection()
+	}
+	return c.Conn.Close()
+}
+
+func (c *countingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.traffic.receivedBytes.Add(int64(count))
 	return count, err
 }
 
-func (c countingConn) Write(buffer []byte) (int, error) {
+func (c *countingConn) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
 	c.traffic.sentBytes.Add(int64(count))
 	return count, err
@@ -262,8 +278,10 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 	}
 	pool := &subscriberPool{maxInFlight: config.MaxInFlight}
 	slots := newHandshakeSlots()
+	budget := &connectionBudget{limit: int64(cmp.Or(config.MaxConnections, tuning.CountFileDescriptors()/5*4)), closeIdle: pool.closeIdleConnection}
 	for _, address := range addresses {
 		frontend := &frontend{address: address, sourcePrefix: config.SourcePrefix, tlsConfigs: tlsConfigs, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
+		frontend.budget = budget
 		frontend.idle = map[ClientType][]*subscriber{}
 		pool.frontends = append(pool.frontends, frontend)
 	}
@@ -314,7 +332,7 @@ func (f *frontend) takeIdle(clientType ClientType) (s *subscriber) {
 
 // findIdleConnection returns the index of the frontend with the most idle HTTP/1.1 connections, and whether there are
 // any and the pool has reached maxInFlight. Frontends peak at different times, so their idle connections could
-// otherwise take the file descriptors that the responder needs. The caller holds the mutex.
+// otherwise exceed it. The caller holds the mutex.
 func (p *subscriberPool) findIdleConnection() (mostIdleIndex int, isFull bool) {
 	subscriberCount, mostIdleCount := 0, 0
 	for index, frontend := range p.frontends {
@@ -324,6 +342,18 @@ func (p *subscriberPool) findIdleConnection() (mostIdleIndex int, isFull bool) {
 		}
 	}
 	return mostIdleIndex, subscriberCount >= p.maxInFlight && mostIdleCount > 0
+}
+
+// closeIdleConnection reports whether there was an idle HTTP/1.1 connection to close.
+func (p *subscriberPool) closeIdleConnection() bool {
+	p.mutex.Lock()
+	index, _ := p.findIdleConnection()
+	s := p.frontends[index].takeIdle(ClientHTTP1)
+	p.mutex.Unlock()
+	if s != nil {
+		s.closeConnection()
+	}
+	return s != nil
 }
 
 // selectPrimary returns the index of the less busy of two random frontends, as a load balancer's
