@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// A replica that is catching up can keep the log at up to this multiple of RetainedLogBytes.
+	// A replica that is behind can keep the log at up to this multiple of RetainedLogBytes.
 	maxRetentionFactor = 32
 	// A restart replays at most this many segments. Pebble alone flushes rarely if commands write
 	// little to the state database.
@@ -24,6 +25,8 @@ type compactor struct {
 
 	isRunning    bool
 	flushedIndex uint64 // a lower bound of the durable applied index
+	// leaderLogBase is the last peerStatus.LogBase of a leader, or 0. A follower keeps the later entries, because it may be the next leader.
+	leaderLogBase uint64
 }
 
 // compactLog deletes the segments that are older than RetainedLogBytes, needed by no replica that
@@ -77,14 +80,21 @@ func (c *compactor) selectFirstSegment() *wal.Segment {
 	return segments[0]
 }
 
+// isNeededByPeer also counts a replica that has been down for less than Limits.PeerRetentionTime, because a snapshot of a large
+// state takes minutes. A new leader has no progress of such a replica, and so keeps its whole log for that time.
 func (c *compactor) isNeededByPeer(index uint64) (needed bool) {
 	s := c.session
 	needed = s.exports.needsEntry(index)
-	if s.leaderTerm != 0 {
-		needed = needed || s.archiver.phase == phaseAppending && s.archiveHealth.failedTicks < suspensionTicks && s.archiver.nextIndex <= index
-		s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			needed = needed || progress.State == tracker.StateReplicate && s.transport.isPeerActive(id) && progress.Match < index
-		})
+	if s.leaderTerm == 0 {
+		isBaseKnownOrAwaited := c.leaderLogBase != 0 || s.config.Loop.Monotonic()-s.startTime < s.config.Limits.PeerRetentionTime
+		return needed || s.node != nil && isBaseKnownOrAwaited && c.leaderLogBase < index
 	}
+	needed = needed || s.archiver.phase == phaseAppending && s.archiveHealth.failedTicks < suspensionTicks && s.archiver.nextIndex <= index
+	termAge := time.Duration(s.archiver.ageTicks) * tickInterval
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if peer := s.transport.links[id]; peer != nil && progress.Match < index {
+			needed = needed || min(termAge, s.config.Loop.Monotonic()-peer.lastHeardTime) < s.config.Limits.PeerRetentionTime
+		}
+	})
 	return needed
 }

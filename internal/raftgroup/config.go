@@ -154,6 +154,8 @@ type Limits struct {
 	SegmentBytes int64
 	// RetainedLogBytes of log stay available to lagging replicas (default 256 MiB).
 	RetainedLogBytes int64
+	// PeerRetentionTime is how long the log is kept beyond RetainedLogBytes for a replica that does not respond (default 10 minutes).
+	PeerRetentionTime time.Duration
 	// SnapshotChunkBytes is the size of one piece of a snapshot transfer (default 1 MiB).
 	SnapshotChunkBytes int
 	// LeadershipTransferDelay is how long the preferred replica must keep up before it leads (default 5 s).
@@ -171,6 +173,7 @@ func (c Config) applyDefaults() Config {
 		MaxLinger:               cmp.Or(c.Limits.MaxLinger, 20*time.Millisecond),
 		SegmentBytes:            cmp.Or(c.Limits.SegmentBytes, 16<<20),
 		RetainedLogBytes:        cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
+		PeerRetentionTime:       cmp.Or(c.Limits.PeerRetentionTime, 10*time.Minute),
 		SnapshotChunkBytes:      cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
 		LeadershipTransferDelay: cmp.Or(c.Limits.LeadershipTransferDelay, 5*time.Second),
 

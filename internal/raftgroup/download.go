@@ -36,8 +36,10 @@ type download struct {
 	sourceTerm uint64
 	// appliedIndex is that of the first chunk, which all others must share.
 	appliedIndex uint64
-	state        *stateStore // nil while it is being created
-	applied      appliedRecord
+	// startTime and lastChunkTime are monotonic.
+	startTime, lastChunkTime time.Duration
+	state                    *stateStore // nil while it is being created
+	applied                  appliedRecord
 
 	writing  bool
 	received *chunk // waits for the previous chunk to be written
@@ -56,11 +58,11 @@ func (dl *downloader) isBusy() bool {
 }
 
 // admitMessage handles MsgSnap, and keeps Raft from applying entries during a download.
-func (dl *downloader) admitMessage(m *raftpb.Message) bool {
+func (dl *downloader) admitMessage(m *raftpb.Message, sender *peerStatus) bool {
 	s := dl.session
 	d := dl.current
 	if m.GetType() == raftpb.MsgSnap {
-		dl.handleOffer(m)
+		dl.handleOffer(m, sender)
 		return false
 	}
 	if d == nil || d.accepted {
@@ -80,7 +82,7 @@ func (dl *downloader) admitMessage(m *raftpb.Message) bool {
 }
 
 // handleOffer starts a download, unless the offer is a delayed or needless one.
-func (dl *downloader) handleOffer(m *raftpb.Message) {
+func (dl *downloader) handleOffer(m *raftpb.Message, leader *peerStatus) {
 	s := dl.session
 	status := s.node.BasicStatus()
 	if dl.current != nil || s.writes.isBusy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.release.hasReleasedBacklog() {
@@ -90,13 +92,17 @@ func (dl *downloader) handleOffer(m *raftpb.Message) {
 		dl.stepSnapshot(m, offered) // The leader has missed an acknowledgment; Raft repeats it.
 		return
 	}
+	if leader != nil && leader.LogBase <= s.applied.Position.Index {
+		dl.stepSnapshot(m, s.applied.Position) // The offer has crossed the acknowledgment of the last snapshot.
+		return
+	}
 	dl.start(m.GetFrom())
 }
 
 func (dl *downloader) start(sourceID uint64) {
 	s := dl.session
 	dl.discardInterrupted()
-	d := &download{id: s.config.Random.Uint64(), sourceID: sourceID}
+	d := &download{id: s.config.Random.Uint64(), sourceID: sourceID, startTime: s.config.Loop.Monotonic()}
 	dl.current = d
 	s.config.Logger.Info("copying a snapshot", "source", d.sourceID)
 	var state *stateStore
@@ -132,14 +138,22 @@ func (dl *downloader) requestChunk(d *download, startKey []byte, attempt int) {
 				dl.fail(fmt.Errorf("the snapshot changed from index %d to %d", d.appliedIndex, received.AppliedIndex))
 			case err == nil:
 				d.received, d.appliedIndex = received, received.AppliedIndex
+				d.lastChunkTime = s.config.Loop.Monotonic()
 				dl.writeChunk(d)
-			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && (s.isLogOnly || s.transport.isPeerActive(d.sourceID)):
+			case !errors.Is(err, rpc.ErrRejected) && dl.mayRepeatRequest(d, attempt):
 				s.after(tickInterval, func() { dl.requestChunk(d, startKey, attempt+1) })
 			default:
 				dl.fail(err)
 			}
 		})
 	})
+}
+
+// mayRepeatRequest waits for a failed source as long as a new download would take to get as far, or until the export has expired.
+func (dl *downloader) mayRepeatRequest(d *download, attempt int) bool {
+	s := dl.session
+	return attempt < maxChunkAttempts && (s.isLogOnly || s.transport.isPeerActive(d.sourceID)) ||
+		s.config.Loop.Monotonic()-d.lastChunkTime < min(d.lastChunkTime-d.startTime, exportIdleTimeout)
 }
 
 func (dl *downloader) writeChunk(d *download) {

@@ -14,8 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// exportIdleTimeout ends a transfer whose receiver has stopped asking. It also keeps the log after
-// a finished one, while the receiver fetches its external state.
+// exportIdleTimeout ends a transfer whose receiver has stopped asking.
 const exportIdleTimeout = 30 * time.Second
 
 // exporter is the sending side of snapshot transfers. It keeps one export for each receiver.
@@ -117,16 +116,10 @@ func (e *export) fillChunk(result *chunk, startKey []byte, chunkBytes int) error
 
 func (x *exporter) closeIdle() {
 	for id, e := range x.byReceiver {
-		// A receiver that still sends messages is fetching its external state, or catching up.
-		if x.session.config.Loop.Monotonic()-e.lastUseTime > exportIdleTimeout && !x.isAwaitingSnapshot(id) {
+		if x.session.config.Loop.Monotonic()-e.lastUseTime > exportIdleTimeout {
 			x.closeExport(id)
 		}
 	}
-}
-
-func (x *exporter) isAwaitingSnapshot(id uint64) bool {
-	s := x.session
-	return s.leaderTerm != 0 && s.transport.isPeerActive(id) && s.node.Status().Progress[id].Match < x.byReceiver[id].appliedIndex
 }
 
 func (x *exporter) closeExport(receiverID uint64) {

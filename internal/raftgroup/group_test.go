@@ -99,7 +99,10 @@ func addTestGroup(t *testing.T, environment *simenv.Environment, namePrefix stri
 			config := Config{
 				Loop: p, FS: p.FS, Directory: "/data/raft", Group: "test", ID: uint64(i + 1), Peers: p.DialGroup(names), Mux: p.Mux,
 				StateMachine: machine, Logger: p.Logger, Random: p.Random, TunePebble: simenv.TunePebble,
-				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, SnapshotChunkBytes: 300, ArchiveSnapshotBytes: 50 * archiveEntryOverheadBytes},
+				Limits: Limits{
+					SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, PeerRetentionTime: 4 * tickInterval, SnapshotChunkBytes: 300,
+					ArchiveSnapshotBytes: 50 * archiveEntryOverheadBytes,
+				},
 			}
 			if member.file != (groupFile{}) {
 				config.Peers, config.VoterCount = g.dialListed(p, member.file), member.file.voterCount

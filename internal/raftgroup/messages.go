@@ -55,7 +55,7 @@ type envelope struct {
 	Status *peerStatus
 }
 
-// peerStatus is what the choice of a leader and of the voters needs to know about the sender.
+// peerStatus is what the choice of a leader and of the voters, and the compaction of the log, need to know about the sender.
 type peerStatus struct {
 	// Preferred means that the sender has Config.Preferred and is ready.
 	Preferred   bool
@@ -66,6 +66,8 @@ type peerStatus struct {
 	LatencyBackoffCount int
 	// TargetCount is the number of voters in the sender's configuration.
 	TargetCount int
+	// LogBase precedes the first entry in the log of a leader. It is 0 for any other sender.
+	LogBase uint64
 }
 
 // message contains the fields of raftpb.Message that a group uses. Raft's own entries for membership changes are never sent.

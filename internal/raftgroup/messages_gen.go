@@ -1142,8 +1142,8 @@ func (z *message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Preferred)
 	o, err = z.Eligibility.MarshalMsg(o)
 	if err != nil {
@@ -1154,6 +1154,7 @@ func (z *peerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.BackoffCount)
 	o = msgp.AppendInt(o, z.LatencyBackoffCount)
 	o = msgp.AppendInt(o, z.TargetCount)
+	o = msgp.AppendUint64(o, z.LogBase)
 	return
 }
 
@@ -1214,6 +1215,14 @@ func (z *peerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LogBase, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1228,7 +1237,7 @@ func (z *peerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *peerStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Eligibility.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s = 1 + msgp.BoolSize + z.Eligibility.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

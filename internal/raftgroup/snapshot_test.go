@@ -270,3 +270,100 @@ func TestResponseToAnEarlierTermCausesNoSnapshot(t *testing.T) {
 		t.Errorf("%s installed a snapshot, although the leader has the whole log", slow.Name)
 	}
 }
+
+// startRetainingGroup returns a group with the default Limits.PeerRetentionTime, whose log has been compacted.
+func startRetainingGroup(t *testing.T) *testGroup {
+	g := newTestGroup(t, 3)
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.Limits.PeerRetentionTime = 0 }
+	}
+	g.startAll()
+	g.commit(300)
+	g.Run(time.Second)
+	return g
+}
+
+func (m *testMember) checkDownloadCount(t *testing.T, expected uint64) {
+	t.Helper()
+	if count := m.replica.session.disk.lastGeneration - 1; count != expected {
+		t.Errorf("%s has started %d downloads, expected %d", m.Name, count, expected)
+	}
+}
+
+func TestRestartedReplicaCatchesUpFromTheLog(t *testing.T) {
+	g := startRetainingGroup(t)
+	killed, _ := g.splitRoles()
+	killed.Kill()
+	for range 3 {
+		g.commit(100)
+		g.Run(20 * time.Second)
+		leader, _ := g.splitRoles()
+		leader.replica.session.run(leader.replica.session.transfer.transferToAnyFollower)
+	}
+	killed.Start()
+	g.checkConvergence()
+	killed.checkDownloadCount(t, 0)
+	g.Run(time.Second)
+	for _, member := range g.members {
+		if count := len(member.replica.session.log.Segments); count > 6 {
+			t.Errorf("the log of %s still has %d segments, expected at most 6", member.Name, count)
+		}
+	}
+}
+
+func TestLogIsKeptDuringADownloadAndAChangeOfLeader(t *testing.T) {
+	g := startRetainingGroup(t)
+	leader, followers := g.splitRoles()
+	receiver := followers[0]
+	receiver.wrap = func(p *simenv.Process) StateMachine {
+		return externalMachine{receiver.list, &externalCounter{fetchCount: 1}, p, 2 * exportIdleTimeout}
+	}
+	receiver.restartWithDisk(simenv.NewDisk())
+	g.waitUntil(10*time.Second, "the download starts", func() bool { return receiver.replica.session != nil && receiver.replica.session.downloads.isBusy() })
+	g.Run(exportIdleTimeout + 5*time.Second)
+	g.commit(200)
+	receiver.Pause()
+	leader, _ = g.splitRoles()
+	g.Run(time.Second)
+	leader.replica.session.run(leader.replica.session.transfer.transferToAnyFollower)
+	g.Run(time.Second)
+	receiver.Resume()
+	g.Run(exportIdleTimeout)
+	g.checkConvergence()
+	receiver.checkDownloadCount(t, 1)
+}
+
+func TestOfferThatCrossesTheAcknowledgmentStartsNoDownload(t *testing.T) {
+	g := startRetainingGroup(t)
+	_, followers := g.splitRoles()
+	receiver := followers[0]
+	receiver.restartWithDisk(simenv.NewDisk())
+	g.Network.Intercept = func(from, _ string, deliver func()) bool {
+		if from == receiver.Name {
+			receiver.Process().After(2*tickInterval, deliver)
+		}
+		return from == receiver.Name
+	}
+	for range 200 {
+		g.commit(1)
+		g.Run(tickInterval)
+	}
+	receiver.checkDownloadCount(t, 1)
+	g.checkConvergence()
+}
+
+func TestLongDownloadOutlastsAShortOutageOfItsSource(t *testing.T) {
+	g := startRetainingGroup(t)
+	_, followers := g.splitRoles()
+	receiver := followers[0]
+	receiver.WorkLatency = time.Second
+	receiver.restartWithDisk(simenv.NewDisk())
+	g.waitUntil(time.Minute, "the download starts", func() bool { return receiver.replica.session != nil && receiver.replica.session.downloads.isBusy() })
+	g.Run(15 * time.Second)
+	g.Isolate(receiver.Name)
+	g.Run(chunkTimeout + 2*time.Second)
+	g.Heal()
+	receiver.WorkLatency = 0
+	g.checkConvergence()
+	receiver.checkDownloadCount(t, 1)
+}

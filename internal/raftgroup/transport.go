@@ -59,6 +59,7 @@ func (t *transport) receive(received *envelope) {
 		peer.ready, peer.preferred, peer.eligibility, peer.targetCount = status.IsReady, status.Preferred, status.Eligibility, status.TargetCount
 		if received.Address.From == s.leaderID {
 			s.transfer.adoptBackoff(status)
+			s.compactor.leaderLogBase = status.LogBase
 		}
 	}
 	s.restart.adoptOverride(received.Override)
@@ -72,7 +73,7 @@ func (t *transport) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitWhileCatchingUp(m) && s.downloads.admitMessage(m) {
+		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitWhileCatchingUp(m) && s.downloads.admitMessage(m, received.Status) {
 			s.election.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -144,6 +145,10 @@ func (t *transport) flushOutbox(isReady bool) {
 		status := &peerStatus{
 			Preferred: s.config.Preferred && isReady && s.replica.ineligibility.causes == 0, Eligibility: s.transfer.getEligibility(), IsReady: isReady,
 			BackoffCount: s.transfer.policy.BackoffCount, LatencyBackoffCount: s.transfer.policy.LatencyBackoffCount, TargetCount: s.replica.peers.getTargetCount(),
+		}
+		if s.leaderTerm != 0 {
+			status.LogBase = s.log.Base.Index
+			s.compactor.leaderLogBase = status.LogBase
 		}
 		changedStatus := status
 		if *status == peer.sentStatus {

@@ -199,6 +199,7 @@ func TestLogContinuesAfterPowerLossOfAllNodes(t *testing.T) {
 func TestEmptyReplicasCopyTheLog(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		config.Raft.Limits.SegmentBytes, config.Raft.Limits.RetainedLogBytes = 16<<10, 32<<10
+		config.Raft.Limits.PeerRetentionTime = 400 * time.Millisecond
 	}})
 	for _, node := range slices.Concat(cluster.Replicas, cluster.Readers) {
 		for range 10 {

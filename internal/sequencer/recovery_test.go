@@ -290,6 +290,7 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 				config.Raft.Limits.SegmentBytes, config.Raft.Limits.RetainedLogBytes = 16<<10, 32<<10
+				config.Raft.Limits.PeerRetentionTime = 400 * time.Millisecond
 			}})
 			for range 20 {
 				shard.Issue(45)

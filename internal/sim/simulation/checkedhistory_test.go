@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
-var shortLogLimits = raftgroup.Limits{SegmentBytes: 256, RetainedLogBytes: 256}
+var shortLogLimits = raftgroup.Limits{SegmentBytes: 256, RetainedLogBytes: 256, PeerRetentionTime: 400 * time.Millisecond}
 
 // startLaggingScenario isolates the sequencer replica lagging until it needs a snapshot.
 func startLaggingScenario(t *testing.T) (s scenario, leader, lagging *node) {

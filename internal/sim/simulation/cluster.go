@@ -67,6 +67,7 @@ func sampleShape(random *rand.Rand) shape {
 		SegmentBytes: segmentBytes, RetainedLogBytes: retainedBytes, SnapshotChunkBytes: 512 << random.IntN(8),
 		LeadershipTransferDelay: 100 * time.Millisecond << random.IntN(5),
 	}, preferredID: random.Uint64N(6)}
+	sampled.raftLimits.PeerRetentionTime = 4 * sampled.raftLimits.LeadershipTransferDelay
 	sampled.roundInterval = 12 * time.Millisecond << random.IntN(5)
 	if random.IntN(2) == 0 {
 		for i := range sampled.mirrorDelays {
