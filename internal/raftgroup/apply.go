@@ -107,6 +107,8 @@ func (a *applier) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 			applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
 		case wal.EntrySuspend, wal.EntryResume, wal.EntryGeneration:
 			err = applied.applyArchiveMark(entry)
+		case wal.EntryRepair:
+			err = applied.Archive.applyRepair(entry.GetIndex(), payload)
 		default:
 			err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/raftgroup/wal"
@@ -50,7 +51,7 @@ type archiver struct {
 
 	ctx    context.Context
 	cancel context.CancelFunc
-	// archive is Config.Archive, with the objects of readFailures as corrupt.
+	// archive is Config.Archive, with the objects of readFailures as corrupt. The scrub does not use it.
 	archive      *walarchive.Archive
 	readFailures readFailures
 
@@ -95,6 +96,8 @@ type archiver struct {
 	scrubber *walarchive.Scrubber
 	// failedScrubCount is the number of consecutive reads of the snapshot or the log that have failed.
 	failedScrubCount int
+	// repairEntryIndex is that of the last wal.EntryRepair of this term.
+	repairEntryIndex uint64
 }
 
 type archiverPhase int
@@ -242,7 +245,7 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 		if phase == phaseAppending {
 			s.writerFence.observeError(err)
 		} else if phase == phaseReading || err != nil {
-			a.readFailures.record(err, s.config.Loop.Monotonic())
+			a.readFailures.record(err, s.config.Loop.Monotonic(), a.listedHead.Generation == a.record.Generation)
 		}
 		switch {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
@@ -505,6 +508,8 @@ func (a *archiver) getStatus() ArchiveStatus {
 		status.Problem = health.describeLatency(s.config.Limits.MaxArchiveLatency)
 	case a.failedScrubCount >= maxFailedScrubCount && a.record.IsActive:
 		status.Problem = "the archive cannot be verified: " + health.cause
+	case s.applied.Archive.RepairIndex != 0 && a.record.IsActive:
+		status.Problem = strings.TrimSuffix("the leader is replacing an unreadable object: "+health.cause, ": ")
 	case s.applied.Archive.IsActive && a.record.IsActive && !a.head.IsSuspended:
 		status.IsComplete = true
 	case health.lastError == nil && health.failedTicks >= suspensionTicks:

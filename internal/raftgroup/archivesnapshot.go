@@ -30,6 +30,8 @@ type snapshotUploader struct {
 	index      uint64
 	logBytes   uint64 // archiveRecord.LogBytes
 	stateBytes uint64
+	// isUnreadable means that those fields are zero because the store does not return the snapshot's manifest or lists.
+	isUnreadable bool
 
 	// corruption, unless it is nil, makes the next examineHead start a generation.
 	corruption error
@@ -49,23 +51,29 @@ func (a *archiver) advanceSnapshots() {
 	s := a.session
 	applied := &s.applied.Archive
 	u := &a.snapshots
-	if u.isCalling || u.waitTicks > 0 || a.phase != phaseAppending || a.head.Generation != a.generation || applied.Generation != a.generation {
+	if u.isCalling || u.waitTicks > 0 || a.phase != phaseAppending || a.head.Generation != a.generation || applied.Generation != a.generation ||
+		s.applied.Position.Index < a.repairEntryIndex {
 		return
 	}
 	switch {
 	case !u.isLocated:
 		a.locateSnapshot()
+	case u.isUnreadable:
+		a.uploadSnapshot()
 	case u.generation != a.generation && a.generation != a.unfinishedGeneration:
 		a.reportArchiveCorruption(errors.New("the snapshot in the archive is missing or corrupt"))
+	case u.generation == a.generation && applied.RepairIndex != 0:
+		a.advanceRepair(applied.RepairIndex)
 	case u.generation != a.generation, u.isDue(&s.applied, &s.config.Limits):
 		a.uploadSnapshot()
 	case applied.IsActive:
 		if a.scrubber == nil {
-			a.scrubber = a.archive.NewScrubber(s.leaderTerm)
+			a.scrubber = s.config.Archive.NewScrubber(s.leaderTerm)
 		}
 		scrubber := a.scrubber
 		a.callSnapshotStore(scrubber.Step, true, func() {
 			u.waitTicks, a.failedScrubCount = max(scrubIntervalTicks, int(scrubber.GetDelay()/tickInterval)), 0
+			a.readFailures.replacementCount = 0
 		})
 	}
 }
@@ -75,13 +83,22 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, isRead bo
 	s := a.session
 	u, requiredIndex := &a.snapshots, a.requiredIndex
 	u.isCalling = true
-	s.runArchiveCall(a.ctx, 0, call, func(err error) {
+	s.runArchiveCall(a.ctx, 0, func(ctx context.Context) error {
+		if isRead {
+			return a.archive.DiagnoseError(ctx, call(ctx))
+		}
+		return call(ctx)
+	}, func(err error) {
 		u.isCalling = false
-		if err != nil || u.isLocated { // locateSnapshot succeeds between the attempts.
-			a.readFailures.record(err, s.config.Loop.Monotonic())
+		unreadable, isUnreadable := errors.AsType[*walarchive.UnreadableError](err)
+		if !isUnreadable && (err != nil || u.isLocated) { // locateSnapshot ends in either way between the attempts.
+			a.readFailures.record(err, s.config.Loop.Monotonic(), a.phase == phaseAppending)
 		}
 		switch {
 		case a.requiredIndex != requiredIndex:
+		case isUnreadable:
+			s.archiveHealth.cause, a.failedScrubCount = err.Error(), maxFailedScrubCount
+			a.handleUnreadableObject(unreadable)
 		case errors.Is(err, walarchive.ErrCorrupt):
 			a.reportArchiveCorruption(err)
 		case err != nil:
@@ -107,7 +124,7 @@ func (a *archiver) reportArchiveCorruption(corruption error) {
 func (a *archiver) locateSnapshot() {
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) (err error) {
-		if snapshot, err = a.archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrCorrupt) {
+		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrCorrupt) {
 			return nil // advanceSnapshots treats it as missing.
 		}
 		return err
@@ -147,6 +164,10 @@ func (a *archiver) uploadSnapshot() {
 		})
 	}, false, func() {
 		s.replica.metrics.archiveSnapshots.Inc()
+		if a.snapshots.isUnreadable || s.applied.Archive.RepairIndex != 0 {
+			a.readFailures.replacementCount++
+		}
+		a.readFailures.names.Clear()
 		a.recordSnapshot(snapshot)
 	})
 }
@@ -161,6 +182,9 @@ func (c *Config) writeSnapshot(ctx context.Context, archive *walarchive.Archive,
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, view.Close()) }()
+	if applied.Archive.RepairsParts {
+		writer.DisableReuse()
+	}
 	if err := writer.WriteState(ctx, view); err != nil {
 		return nil, err
 	}

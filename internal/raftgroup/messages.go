@@ -190,4 +190,8 @@ type archiveRecord struct {
 	UnconfirmedHistory uint64
 	// LogBytes measures the entries of the generation.
 	LogBytes uint64
+	// RepairIndex, unless it is 0, is the entry that has begun the current repair; see advanceRepair.
+	RepairIndex uint64
+	// RepairsParts means that the scope of that repair is wal.RepairParts.
+	RepairsParts bool
 }

@@ -361,13 +361,15 @@ func (z *appliedRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *archiveRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendBool(o, z.IsActive)
 	o = msgp.AppendBool(o, z.KeepsPrevious)
 	o = msgp.AppendUint64(o, z.UnconfirmedHistory)
 	o = msgp.AppendUint64(o, z.LogBytes)
+	o = msgp.AppendUint64(o, z.RepairIndex)
+	o = msgp.AppendBool(o, z.RepairsParts)
 	return
 }
 
@@ -420,6 +422,22 @@ func (z *archiveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RepairIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepairIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RepairsParts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepairsParts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -434,7 +452,7 @@ func (z *archiveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *archiveRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -36,7 +36,7 @@ type releaser struct {
 // messageRelease is the message.Type of a notice. Raft's own types are not negative.
 const messageRelease = -1
 
-// applyMark does not maintain UnconfirmedHistory and LogBytes, which only the applied state has.
+// applyMark does not maintain UnconfirmedHistory, LogBytes and the repair, which only the applied state has.
 func (r *archiveRecord) applyMark(mark wal.ArchiveMark) {
 	r.IsActive = mark.Kind == wal.EntryResume
 	r.KeepsPrevious = !r.IsActive && (r.KeepsPrevious || mark.Start.KeepsPrevious)

@@ -2,30 +2,36 @@ package raftgroup
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/walarchive"
 )
 
-// An object counts as corrupt once minUnreadableCount consecutive attempts over minUnreadableTime have listed it and failed to read it.
+// An object is replaced once minUnreadableCount consecutive attempts over minUnreadableTime have listed it and failed to read it.
+// That time doubles with each replacement that has not helped, up to maxUnreadableDoublings times.
 const (
-	minUnreadableCount = 4
-	minUnreadableTime  = 8 * time.Second
+	minUnreadableCount     = 4
+	minUnreadableTime      = 8 * time.Second
+	maxUnreadableDoublings = 8
 )
 
 // readFailures finds the objects that a store which otherwise responds does not return, so that the leader replaces them.
 type readFailures struct {
-	// names is the argument of walarchive.Archive.WithUnreadableObjects, until the archive is complete again.
+	// names is the argument of walarchive.Archive.WithUnreadableObjects, until the next snapshot or the end of a suspension.
 	names sync.Map
+	// replacementCount is the number of snapshots that have followed such failures since the last successful step of the scrub.
+	replacementCount int
 
 	name      string
 	count     int
 	startTime time.Duration
 }
 
-// record takes the result of a call that reads objects.
-func (f *readFailures) record(err error, now time.Duration) {
+// record takes the result of a call that reads objects. isOwn means that the archive's head has the group's generation.
+func (f *readFailures) record(err error, now time.Duration, isOwn bool) {
 	readError, isReadError := errors.AsType[*walarchive.ReadError](err)
 	switch {
 	case !isReadError:
@@ -33,8 +39,63 @@ func (f *readFailures) record(err error, now time.Duration) {
 	case readError.Name != f.name:
 		f.name, f.count, f.startTime = readError.Name, 1, now
 	default:
-		if f.count++; f.count >= minUnreadableCount && now-f.startTime >= minUnreadableTime {
-			f.names.Store(f.name, true)
+		if f.count++; f.count >= minUnreadableCount && now-f.startTime >= minUnreadableTime<<min(f.replacementCount, maxUnreadableDoublings) {
+			f.names.Store(f.name, isOwn)
 		}
 	}
+}
+
+// A repair replaces an object that the store does not return. No number of failed reads proves that the object is lost, so the
+// leader deletes nothing, suspends nothing and keeps appending to the generation. It commits the start of the repair, so that
+// the next leader continues it, and uploads a snapshot, whose pruning removes the object. A wrong diagnosis costs only that upload.
+
+// handleUnreadableObject follows a failure of the scrub, or of locateSnapshot.
+func (a *archiver) handleUnreadableObject(err *walarchive.UnreadableError) {
+	a.session.config.Logger.Warn("replacing an unreadable object of the archive", "error", err)
+	switch u := &a.snapshots; {
+	case !u.isLocated: // The next leader fails to locate the snapshot too, so this needs no entry.
+		*u = snapshotUploader{isLocated: true, isUnreadable: true, corruption: u.corruption}
+	case err.IsBlob:
+		a.proposeRepair(wal.RepairParts)
+	default:
+		a.proposeRepair(wal.RepairLog)
+	}
+}
+
+func (a *archiver) proposeRepair(scope wal.RepairScope) (accepted bool) {
+	s := a.session
+	accepted = s.proposals.proposeEntry(append(wal.StartEntry(nil, wal.EntryRepair), byte(scope)), &pendingEntry{})
+	if accepted {
+		a.repairEntryIndex = s.tail.last.Index
+	} else {
+		a.snapshots.waitTicks = archiveRetryTicks
+	}
+	return accepted
+}
+
+// advanceRepair takes the next step of the repair that began at repairIndex.
+func (a *archiver) advanceRepair(repairIndex uint64) {
+	health := &a.session.archiveHealth
+	switch {
+	case a.snapshots.index >= repairIndex:
+		if a.proposeRepair(wal.RepairNone) && a.record.IsActive {
+			health.lastCause, health.cause = health.cause, ""
+		}
+	case a.head.FirstIndex > repairIndex:
+		a.uploadSnapshot()
+	case a.session.tail.last.Index < a.nextIndex:
+		a.proposeEmptyEntry() // Pruning keeps the newest two objects, and a replay would wait for an unreadable one.
+	}
+}
+
+func (r *archiveRecord) applyRepair(index uint64, payload []byte) error {
+	if len(payload) != 1 || wal.RepairScope(payload[0]) > wal.RepairParts {
+		return fmt.Errorf("the scope %x of a repair is unknown", payload)
+	}
+	scope := wal.RepairScope(payload[0])
+	r.RepairIndex, r.RepairsParts = index, scope == wal.RepairParts
+	if scope == wal.RepairNone {
+		r.RepairIndex = 0
+	}
+	return nil
 }

@@ -1,7 +1,7 @@
 package raftgroup
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -51,32 +51,111 @@ func TestReadOutageKeepsTheGeneration(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePartialReadOutageAbandonsAnIntactGeneration(t *testing.T) {
-	g := startArchivedGroup(t, 3)
-	g.commit(5)
-	expected := g.findLeader().replica.Status().Archive.Generation
-	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, "/log/") }
-	g.Run(5 * minUnreadableTime)
-	var violation error
-	if g.findLeader().replica.Status().Archive.Generation != expected {
-		violation = errors.New("the leader has left an intact generation")
+func TestPartialReadOutageLosesNoCommand(t *testing.T) {
+	for name, isUnreadable := range map[string]func(g *testGroup, name string) bool{
+		"log":      func(_ *testGroup, name string) bool { return strings.Contains(name, "/log/") },
+		"blobs":    func(_ *testGroup, name string) bool { return strings.Contains(name, "/blob/") },
+		"manifest": func(_ *testGroup, name string) bool { return strings.Contains(name, "/manifest/") },
+		"90%":      func(g *testGroup, _ string) bool { return g.SampleChance(0.9) },
+	} {
+		for duration := minUnreadableTime; duration <= 10*minUnreadableTime; duration += 3 * minUnreadableTime / 2 {
+			t.Run(fmt.Sprint(name, " for ", duration), func(t *testing.T) {
+				g := startArchivedGroup(t, 3)
+				g.commit(5)
+				g.archive.IsUnreadable = func(name string) bool { return isUnreadable(g, name) }
+				for endTime := g.Elapsed() + duration; g.Elapsed() < endTime; g.commit(1) {
+					if g.RunUntil(3*minUnreadableTime/2, g.findLeader().replica.IsArchiveSuspended) {
+						t.Fatalf("the archive is suspended: %+v", g.findLeader().replica.Status().Archive)
+					}
+				}
+				g.restoreDisks()
+				g.archive.IsUnreadable = nil
+				g.checkConvergence()
+				g.checkArchiveHasEverything()
+			})
+		}
 	}
-	testutil.ExpectFailure(t, violation, "the leader has left an intact generation")
 }
 
-func TestKnownIssueArchiveWithoutAReadableObjectIsNeverReplaced(t *testing.T) {
+// startRepair returns a group whose leader has begun to replace an intact part, and cannot store a manifest.
+func startRepair(t *testing.T) (g *testGroup, partName string) {
+	g = startArchivedGroup(t, 3)
+	g.commit(60)
+	g.Run(2 * time.Second)
+	snapshot := testutil.Must(g.findLeader().replica.config.Archive.FindSnapshot(t.Context()))
+	g.archive.IsUnreadable = func(name string) bool { partName = name; return false }
+	testutil.Must(snapshot.ReadPart(t.Context(), snapshot.ListParts("")[0]))
+	g.archive.IsUnreadable = func(name string) bool { return name == partName }
+	g.archive.InterceptCreate = func(_, name string, _ func()) bool { return strings.Contains(name, "/manifest/") }
+	g.Run(3 * minUnreadableTime)
+	return g, partName
+}
+
+func TestUnreadablePartIsKeptUntilItIsReplaced(t *testing.T) {
+	g, _ := startRepair(t)
+	g.commit(1)
+	g.restoreDisks()
+	g.archive.IsUnreadable = nil
+	g.checkConvergence()
+}
+
+func TestNextLeaderContinuesARepair(t *testing.T) {
+	g, partName := startRepair(t)
+	g.archive.IsUnreadable = nil // Its own scrub finds nothing.
+	g.restoreDisks(g.cloneDisks()...)
+	g.commit(1)
+	if status := g.findLeader().replica.Status().Archive; status.IsComplete {
+		t.Errorf("the status is %+v before the replacement exists", status)
+	}
+	g.archive.InterceptCreate = nil
+	if g.awaitCompleteArchive(); len(g.listObjectNames(partName)) > 0 {
+		t.Errorf("the archive still has %s", partName)
+	}
+	g.checkArchiveHasEverything()
+}
+
+func TestOldDisksReturnAfterAnUnreadableHeadWasReplaced(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.commit(5)
-	unreadableNames := g.archive.Store.ListNames()
-	g.archive.IsUnreadable = func(name string) bool { return slices.Contains(unreadableNames, name) }
-	g.restoreDisks(g.cloneDisks()...)
-	g.Run(10 * minUnreadableTime)
+	disks := g.cloneDisks()
 	g.commit(1)
-	var violation error
-	if slices.Equal(g.archive.Store.ListNames(), unreadableNames) {
-		violation = errors.New("the archive has no new object")
+	headName := g.listObjectNames("/log/")[0]
+	g.archive.IsUnreadable = func(name string) bool { return name == headName }
+	g.awaitArchiveProblem("cannot read the object")
+	if g.awaitCompleteArchive(); len(g.listObjectNames(headName)) > 0 {
+		t.Errorf("the archive still has %s", headName)
 	}
-	testutil.ExpectFailure(t, violation, "the archive has no new object")
+	g.restoreDisks(disks...)
+	g.checkConvergence()
+}
+
+func TestReplacementsThatDoNotHelpBecomeRare(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, "/blob/") }
+	manifestCount := 0
+	g.archive.InterceptCreate = func(_, name string, _ func()) bool {
+		manifestCount += strings.Count(name, "/manifest/")
+		return false
+	}
+	if g.Run(64 * minUnreadableTime); manifestCount == 0 || manifestCount > 6 {
+		t.Errorf("the leader has stored %d snapshots, expected 1 to 6", manifestCount)
+	}
+}
+
+func TestArchiveWithoutAReadableObjectIsReplaced(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.commit(5)
+			unreadableNames := g.archive.Store.ListNames()
+			g.archive.IsUnreadable = func(name string) bool { return slices.Contains(unreadableNames, name) }
+			if isRestarted {
+				g.restoreDisks(g.cloneDisks()...)
+			}
+			g.Run(5 * minUnreadableTime)
+			g.checkArchiveHasEverything()
+		})
+	}
 }
 
 func TestUnreadableArchiveOfAnotherCAStaysUnchanged(t *testing.T) {

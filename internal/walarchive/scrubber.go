@@ -126,7 +126,7 @@ func (s *Scrubber) verifyParts(ctx context.Context) error {
 			return nil
 		}
 		_, err := s.snapshot.ReadPart(ctx, parts[index].name)
-		if errors.Is(err, ErrCorrupt) {
+		if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
 			// The missing blob tells every later writer not to reuse this snapshot's parts.
 			return errors.Join(err, s.archive.store.Delete(ctx, s.archive.names.formatBlobName(parts[index].blob)))
 		}

@@ -106,6 +106,12 @@ func (a *Archive) checkBlobsExist(snapshot *Snapshot, stored map[string]bool) er
 	return nil
 }
 
+// DisableReuse makes the writer upload all parts again. It precedes the first part.
+func (w *SnapshotWriter) DisableReuse() {
+	w.isParentIntact = false
+	clear(w.blobs)
+}
+
 // AddPart adds a part, and uploads it unless the archive has the same content. Names that begin with "state/" are
 // reserved.
 func (w *SnapshotWriter) AddPart(ctx context.Context, name string, data []byte) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -20,13 +21,34 @@ func (e *ReadError) Error() string { return fmt.Sprintf("reading %s: %v", e.Name
 // Unwrap returns the store's error.
 func (e *ReadError) Unwrap() error { return e.cause }
 
+// UnreadableError says that an object keeps failing while the store returns another. That proves no corruption, so a writer
+// replaces the object by a later snapshot, and keeps appending to its generation.
+type UnreadableError struct {
+	// IsBlob means that the replacement must reuse no part.
+	IsBlob bool
+	cause  error
+}
+
+func (e *UnreadableError) Error() string { return e.cause.Error() }
+
 // WithUnreadableObjects returns a view of the archive in which the objects whose names are keys of names count as corrupt,
-// if they fail while another object is intact.
+// if they fail while another object is intact. A value is true if the name shows that the archive is the caller's.
 // It is for a writer, which can replace them. A replay must wait for them instead.
 func (a *Archive) WithUnreadableObjects(names *sync.Map) *Archive {
 	view := *a
 	view.unreadableNames = names
 	return &view
+}
+
+// DiagnoseError takes an error of the archive without this view. It returns an UnreadableError for an object that counts as
+// corrupt in the view.
+func (a *Archive) DiagnoseError(ctx context.Context, err error) error {
+	if readError, isReadError := errors.AsType[*ReadError](err); isReadError {
+		if classified := a.classifyReadError(ctx, readError.Name, readError.cause); errors.Is(classified, ErrCorrupt) {
+			return &UnreadableError{IsBlob: strings.HasPrefix(readError.Name, a.names.blobPrefix), cause: err}
+		}
+	}
+	return err
 }
 
 // classifyReadError takes an error of Store.Get other than ErrNotFound.
@@ -35,10 +57,15 @@ func (a *Archive) classifyReadError(ctx context.Context, name string, err error)
 	if a.unreadableNames == nil {
 		return readError
 	}
-	if _, isUnreadable := a.unreadableNames.Load(name); !isUnreadable {
+	isOwn, isUnreadable := a.unreadableNames.Load(name)
+	if !isUnreadable {
 		return readError
 	}
-	if otherErr := a.readOtherObject(ctx, name); errors.Is(otherErr, ErrForeign) {
+	otherErr := a.readOtherObject(ctx, name)
+	if errors.Is(otherErr, ErrNotFound) && isOwn.(bool) {
+		otherErr = a.readNewObject(ctx, name)
+	}
+	if errors.Is(otherErr, ErrForeign) {
 		return otherErr
 	} else if otherErr != nil {
 		return readError
@@ -47,6 +74,21 @@ func (a *Archive) classifyReadError(ctx context.Context, name string, err error)
 		return readError // An outage has just ended.
 	}
 	return fmt.Errorf("%w: %s stays unreadable: %w", ErrCorrupt, name, err)
+}
+
+// readNewObject returns nil if the store returns an object that it has just accepted. That proves that reads work.
+//
+// Recovery: no manifest names a blob of the sequence number 0, so pruning deletes one that is left.
+func (a *Archive) readNewObject(ctx context.Context, unreadableName string) error {
+	_, incarnation, err := a.findNewestPosition(ctx)
+	if err != nil {
+		return err
+	}
+	name := a.names.formatBlobName(blobID{hash: a.cipher.hashBlob([]byte(unreadableName))})
+	if err = a.store.Create(ctx, incarnation, name, a.cipher.encrypt(name, nil)); err == nil {
+		_, err = a.store.Get(ctx, name)
+	}
+	return errors.Join(err, a.store.Delete(ctx, name))
 }
 
 // readOtherObject returns nil if an object other than name is intact. That proves that reads work, and that the archive is this group's.

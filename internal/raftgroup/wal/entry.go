@@ -38,6 +38,17 @@ const (
 	EntryResume                      // no payload
 	EntryGeneration                  // a GenerationStart
 	EntryMembership                  // a membership without its position
+	EntryRepair                      // a RepairScope
+)
+
+// RepairScope says what a later snapshot must replace in the archive.
+type RepairScope byte
+
+// The scopes of a repair.
+const (
+	RepairNone RepairScope = iota // ends a repair
+	RepairLog
+	RepairParts // includes the log
 )
 
 // ComputeChecksum returns the CRC-32C of the concatenated parts.

@@ -3,11 +3,28 @@
 **Found by** two independent tests of the archive's fixes (model-labelled). A bucket failed reads for 40 s and stored every write. The shard then lost its disks, and `recover` lost 22 of 23 acknowledged accounts and orders.
 The third release returned by itself.
 
-**Cause.** The [fix for unreadable objects](unusable-archive-stayed-complete.md) counts an object as corrupt after 8 s of failed reads. The leader then starts another generation, which it cannot complete without reads.
+**Cause.** The [fix for unreadable objects](unusable-archive-stayed-complete.md) counted an object as corrupt after 8 s of failed reads. The leader then suspended the archive and started another generation, which it could not
+complete without reads. If the object was a blob, the scrub also deleted it first.
 
-**Failed attempt.** An object now counts as corrupt only beside a readable one. That covers an outage of all reads (`TestReadOutageKeepsTheGeneration`). It does not cover one of 90% of them, or of the log's objects only.
+**Failed attempt.** An object counted as corrupt only beside a readable one. That covers an outage of all reads, but not one of 90% of them, or of the log's objects only. No number of failed reads proves corruption.
 
-**Open.** No number of failed reads proves corruption. The leader should keep appending to the old generation until the new one is complete, so that a wrong guess costs only an upload. Without the rule, an archive with one
-unreadable object reports itself as complete for good, and cannot restore its group. `TestKnownIssuePartialReadOutageAbandonsAnIntactGeneration` shows the bug.
+| Option | Result |
+|---|---|
+| Append to two generations until the new one is complete | Two heads, and the fence between copies of a group depends on one. Rejected on paper. |
+| Let a replay fall back to the old generation | That lacks what was acknowledged since. Rejected on paper. |
+| A snapshot in the same generation, remembered only by the leader | The next leader reports `complete` until its own scrub reaches the object, within 72 h. Rejected on paper. |
+| **The same, begun and ended by a Raft entry** | Chosen. |
 
-The failed attempt also leaves an archive without any readable object suspended, as the third release did (`TestKnownIssueArchiveWithoutAReadableObjectIsNeverReplaced`).
+**Fix.** The leader keeps appending, deletes nothing, and uploads a snapshot beyond the object, without reusing parts if it is a blob. Ordinary pruning then removes the object. Pruning keeps the newest two
+log objects, so the leader first appends two. An unreadable manifest needs no entry, because every leader reads it first.
+
+An archive without any readable object used to stay suspended, because it might be another CA's, or the outage might be total. Its head's name now shows the owner if it has the group's generation, which is a term in
+microseconds. The leader then writes a small object and reads it back, which rules out an outage.
+
+**Cost.** A wrong diagnosis costs one snapshot. The 8 s double with each one that has not helped, so an outage of all blobs for 512 s causes at most 6.
+
+**What remains.** A leader that is elected, or whose append fails, must read the head before it can append. If that fails for 1.8 s, it suspends the archive, as in any outage. An object that the store returns with a wrong
+checksum, or denies with `NoSuchKey`, counts as lost at once.
+
+**Tests.** `TestPartialReadOutageLosesNoCommand`, `TestUnreadablePartIsKeptUntilItIsReplaced`, `TestNextLeaderContinuesARepair`, `TestOldDisksReturnAfterAnUnreadableHeadWasReplaced`,
+`TestReplacementsThatDoNotHelpBecomeRare`, `TestArchiveWithoutAReadableObjectIsReplaced`.
