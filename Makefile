@@ -85,7 +85,7 @@ lint: ## Run go vet and golangci-lint.
 
 lint-python: ## Run ruff and mypy, which must be installed.
 	ruff check scripts
-	mypy --strict scripts/storm_samples.py scripts/storm_table.py
+	mypy --strict scripts/*.py
 
 check-generated: ## Fail if a generated file differs from what its generator writes.
 	@before=$$(git ls-files -z '*_gen.go' '*_gen.s' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \

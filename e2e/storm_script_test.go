@@ -37,7 +37,7 @@ func TestStormScriptRunsAndChecksAStorm(t *testing.T) {
 		for index := range roles {
 			group.Go(func() error {
 				host := fmt.Sprint("127.0.1.", index+1)
-				output, err := exec.Command("../scripts/storm.py", append(arguments[:len(arguments):len(arguments)], "--programs", directory, "--shards=1",
+				output, err := exec.Command("../scripts/storm.py", append(arguments[:len(arguments):len(arguments)], "--programs", directory, "--shards=1", "--peer-timeout=120",
 					"--machines", filepath.Join(directory, "machines"), "--host", host, "--directory", filepath.Join(directory, host), fmt.Sprint("--base-port=", basePort))...).CombinedOutput()
 				outputs[index] = string(output)
 				return err
@@ -62,5 +62,29 @@ func TestStormScriptRunsAndChecksAStorm(t *testing.T) {
 		if !regexp.MustCompile(expected).MatchString(output) {
 			t.Errorf("the output does not match %q:\n%s", expected, output)
 		}
+	}
+}
+
+func TestStormScriptDoesNotWaitForAFileThatNoStepWrites(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeText(t, filepath.Join(directory, "machines"), "127.0.1.1 source generator auditor archive frontend reader sequencer sequencer sequencer shard shard shard mirror mirror mirror mirror mirror\n")
+	flags := []string{"--machines", filepath.Join(directory, "machines"), "--host=127.0.1.1", "--directory", directory, fmt.Sprint("--base-port=", testutil.ReservePorts(t)), "--peer-timeout=1"}
+	runStep := func(step string) string {
+		output, _ := exec.Command("../scripts/storm.py", append(flags, step)...).CombinedOutput() // The caller checks the output.
+		return string(output)
+	}
+	defer runStep("stop")
+	for _, test := range [][2]string{{"fetch", "fetch failed on 127.0.1.1: plan.tar"}, {"status", "fetch failed, "}, {"start", "the step fetch is failed, expected done"}} {
+		if output := runStep(test[0]); !strings.Contains(output, test[1]) {
+			t.Errorf("%s printed %q, expected %q", test[0], output, test[1])
+		}
+	}
+}
+
+func TestStormScriptFindsOutages(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("python3", "-m", "doctest", "../scripts/storm_outages.py").CombinedOutput(); err != nil {
+		t.Errorf("doctest ended with %v:\n%s", err, output)
 	}
 }

@@ -9,6 +9,7 @@ import gzip
 import json
 import os
 import pathlib
+import threading
 import time
 import urllib.request
 
@@ -40,10 +41,11 @@ def read_process(process_id: int) -> tuple[Values, Values]:
     """Returns the counters and the gauges of a process, or none if it has ended."""
     try:
         fields = (PROC / f"{process_id}/stat").read_text().rpartition(")")[2].split()
+        descriptor_count = len(os.listdir(PROC / f"{process_id}/fd"))
     except OSError:
         return {}, {}
     counters = {"user": int(fields[11]) / TICKS_PER_SECOND, "system": int(fields[12]) / TICKS_PER_SECOND}
-    return counters, {"resident_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE")}
+    return counters, {"resident_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"), "descriptors": descriptor_count}
 
 
 def fetch_metrics(url: str, has_buckets: bool) -> tuple[Values, Values]:
@@ -64,12 +66,14 @@ def fetch_metrics(url: str, has_buckets: bool) -> tuple[Values, Values]:
 
 
 def record_samples(
-    path: pathlib.Path, roles: list[str], start_time: float, end_time: float, list_processes: collections.abc.Callable[[], dict[str, int]], metrics_urls: dict[str, str]
+    path: pathlib.Path, roles: list[str], start_time: float, end_time: float, list_processes: collections.abc.Callable[[], dict[str, int]], metrics_urls: dict[str, str],
+    is_stopping: threading.Event,
 ) -> None:
-    """Samples from the Unix time start_time until end_time. list_processes returns the process IDs by name."""
+    """Samples from the Unix time start_time until end_time or is_stopping. list_processes returns the process IDs by name."""
     with gzip.open(path, "wt") as file:
         for index in range(int(end_time - start_time) // SAMPLE_INTERVAL_SECONDS + 1):
-            time.sleep(max(start_time + index * SAMPLE_INTERVAL_SECONDS - time.time(), 0))
+            if is_stopping.wait(max(start_time + index * SAMPLE_INTERVAL_SECONDS - time.time(), 0)):
+                return
             sample_time = time.time() - start_time
             readings = [("machine", (read_machine_counters(), {"cores": float(os.cpu_count() or 1)}))]
             readings += [(name, read_process(process_id)) for name, process_id in list_processes().items()]

@@ -99,12 +99,13 @@ def print_roles(machines: list[Machine]) -> None:
         totals = {use: sum(time[use] for time in times) for use in times[0]}
         idle_fractions = sorted(time["Idle"] / (sum(time.values()) or 1) for time in times)
         busy = totals["Computing"] + totals["System calls"] + totals["Network"]
-        peak = max((max(values) for machine in members for (_, quantity), values in machine.gauges.items() if quantity == "resident_bytes"), default=0)
+        peak_bytes, peak_descriptors = (max((max(values) for machine in members for (_, quantity), values in machine.gauges.items() if quantity == name), default=0)
+                                        for name in ("resident_bytes", "descriptors"))
         rows.append([
             role, f"{len(members)}, {sum(machine.get_core_count() for machine in members):.0f}", *(f"{total / (sum(totals.values()) or 1):.0%}" for total in totals.values()),
-            f"{idle_fractions[0]:.0%} to {idle_fractions[-1]:.0%}", f"{1e6 * busy / certificate_count:.0f}", f"{peak / 2**20:.0f}",
+            f"{idle_fractions[0]:.0%} to {idle_fractions[-1]:.0%}", f"{1e6 * busy / certificate_count:.0f}", f"{peak_bytes / 2**20:.0f}", f"{peak_descriptors:.0f}",
         ])
-    print_table("Machines", ["Role", "Machines, cores", *machines[0].divide_time(), "Idle of one", "Busy us per certificate", "Peak MiB"], rows)
+    print_table("Machines", ["Role", "Machines, cores", *machines[0].divide_time(), "Idle of one", "Busy us per certificate", "Peak MiB", "Peak descriptors"], rows)
 
 
 def compute_quantile(buckets: dict[float, float], quantile: float) -> float:
@@ -182,6 +183,9 @@ def print_frontends(machines: list[Machine]) -> None:
 
 def print_tables(paths: list[pathlib.Path], start_second: float, end_second: float) -> None:
     machines = [read_machine(path, start_second, end_second) for path in paths]
+    machines = [machine for machine in machines if machine.seconds]  # The others' run ended before the interval.
+    if not machines:
+        return
     for print_section in print_roles, print_waits, print_tail, print_shards, print_frontends:
         print_section(machines)
 
