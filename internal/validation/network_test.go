@@ -69,11 +69,19 @@ type simulatedNetwork struct {
 	omitsADBit  bool
 	// maxBurstSize, if set, is how many recursions the resolver accepts from one UDP socket at one instant. It drops the others.
 	maxBurstSize int
+	// pipelineDepth, if set, is how many queries of one TCP connection the resolver has in progress. Otherwise it closes after the first.
+	pipelineDepth int
+	// resolverDelay adds to all responses of the resolver.
+	resolverDelay time.Duration
+	// hasNoDescriptor makes every new socket for the resolver fail.
+	hasNoDescriptor atomic.Bool
 	// secondResolver, if set, has the faults of another resolver.
 	secondResolver *simulatedNetwork
 
 	origin                time.Time
 	dialCount, queryCount atomic.Int64 // without the probes
+	// datagramCount is the part of queryCount that came over UDP, and streamCount the number of open pipelined connections.
+	datagramCount, streamCount atomic.Int64
 }
 
 // simulate runs test in a bubble, and lets the goroutines of the simulated networks end.
@@ -197,8 +205,12 @@ func (n *simulatedNetwork) respondToQuery(packed []byte, isTCP bool) []byte {
 	question, arrivalTime := query.Question[0], time.Now()
 	if isSiteQuestion(question) {
 		n.queryCount.Add(1)
+		if !isTCP {
+			n.datagramCount.Add(1)
+		}
 		time.Sleep(n.dnsDelay)
 	}
+	time.Sleep(n.resolverDelay)
 	if isRecursion(question) {
 		time.Sleep(roundTripTime)
 	}
@@ -243,6 +255,9 @@ func (n *simulatedNetwork) dialResolver(ctx context.Context, network, address st
 	if address == "second.test:53" && n.secondResolver != nil {
 		return n.secondResolver.dialResolver(ctx, network, address)
 	}
+	if n.hasNoDescriptor.Load() {
+		return nil, syscall.EMFILE
+	}
 	if network == "udp" {
 		return &datagramConn{network: n, responses: make(chan []byte, 1024), closed: make(chan struct{})}, nil
 	}
@@ -250,6 +265,10 @@ func (n *simulatedNetwork) dialResolver(ctx context.Context, network, address st
 		return nil, syscall.ECONNREFUSED
 	}
 	client, server := net.Pipe()
+	if n.pipelineDepth > 0 {
+		go n.servePipelinedQueries(&dns.Conn{Conn: server})
+		return client, nil
+	}
 	go func() {
 		defer server.Close()
 		conn := dns.Conn{Conn: server}
@@ -260,6 +279,32 @@ func (n *simulatedNetwork) dialResolver(ctx context.Context, network, address st
 		}
 	}()
 	return client, nil
+}
+
+func (n *simulatedNetwork) servePipelinedQueries(conn *dns.Conn) {
+	n.streamCount.Add(1)
+	defer n.streamCount.Add(-1)
+	defer conn.Close()
+	queries, slots := make(chan []byte, 1<<16), make(chan struct{}, n.pipelineDepth)
+	defer close(queries)
+	go func() {
+		for query := range queries {
+			slots <- struct{}{}
+			go func() {
+				if response := n.respondToQuery(query, true); response != nil {
+					_, _ = conn.Write(response)
+				}
+				<-slots
+			}()
+		}
+	}()
+	for {
+		query, err := conn.ReadMsgHeader(nil)
+		if err != nil || n.findFault(time.Now(), func(f *fault) bool { return f.isResolverStopped || f.breaksTCP }) != nil {
+			return
+		}
+		queries <- query
+	}
 }
 
 // datagramConn is a UDP socket that is connected to the resolver.

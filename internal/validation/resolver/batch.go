@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// The delay doubles with each retransmission, from firstRetransmitDelay to maxRetransmitDelay.
 	firstRetransmitDelay = 500 * time.Millisecond
 	maxRetransmitDelay   = 2 * time.Second
+	// maxLatencyExcess is above the differences that ticks and scheduling cause between equal resolvers.
+	maxLatencyExcess = 50 * time.Millisecond
 	// truncatedFlag is the TC bit in the third byte of a message.
 	truncatedFlag = 0x02
 )
@@ -32,6 +35,8 @@ type batch struct {
 	lookups []*Lookup
 	// isProbe is set if the lookups test the resolver itself, so that their failures start no further probe.
 	isProbe bool
+	// streamServer is the resolver that was asked on a stream before, or empty.
+	streamServer string
 
 	mutex         sync.Mutex // guards Lookup.failures
 	finishedCount atomic.Int32
@@ -40,9 +45,30 @@ type batch struct {
 	cancel context.CancelFunc
 }
 
-// run sends the queries, and sees to it that every lookup gets a result. ctx must end when the client closes.
-func (b *batch) run(ctx context.Context) {
-	b.ctx, b.cancel = context.WithTimeout(ctx, b.timeout)
+// newBatch starts the timeout, and the caller must call run. ctx must end when the client closes.
+func (c *Client) newBatch(ctx context.Context, servers []string, timeout time.Duration, lookups []*Lookup) *batch {
+	b := &batch{client: c, servers: servers, timeout: timeout, lookups: lookups}
+	b.ctx, b.cancel = context.WithTimeout(ctx, timeout)
+	return b
+}
+
+// newBatches divides lookups into batches for all usable resolvers.
+func (c *Client) newBatches(lookups []*Lookup) (batches []*batch) {
+	for part := range slices.Chunk(lookups, maxBatchSize) {
+		batches = append(batches, c.newBatch(c.ctx, *c.servers.Load(), c.timeout, part))
+	}
+	return batches
+}
+
+// newProbe returns a batch that tests server.
+func (c *Client) newProbe(server string, timeout time.Duration, lookups []*Lookup) *batch {
+	probe := c.newBatch(c.ctx, []string{server}, timeout, lookups)
+	probe.isProbe = true
+	return probe
+}
+
+// run sends the queries, and sees to it that every lookup gets a result.
+func (b *batch) run() {
 	defer b.cancel()
 	if len(b.servers) > 0 {
 		b.startExchanges()
@@ -63,26 +89,32 @@ func (b *batch) run(ctx context.Context) {
 	}
 }
 
-// orderServers returns the servers in random order, but those that pass their probes first.
-func (b *batch) orderServers() []string {
-	var working, others []string
-	for _, server := range b.servers {
-		if b.client.monitors[server].getState() == Working {
-			working = append(working, server)
-		} else {
-			others = append(others, server)
+// orderServers returns servers in random order, except that these come last: askedServer, after it those that respond over
+// maxLatencyExcess later than the quickest, and after them those that fail their probes.
+func (c *Client) orderServers(servers []string, askedServer string) []string {
+	if len(servers) == 1 {
+		return servers
+	}
+	healths, minLatency := make(map[string]health, len(servers)), probeTimeout
+	for _, server := range servers {
+		if healths[server] = c.monitors[server].getHealth(); healths[server].state == Working {
+			minLatency = min(minLatency, healths[server].latency)
 		}
 	}
-	for _, servers := range [...][]string{working, others} {
-		rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	rankServer := func(server string) int {
+		h := healths[server]
+		return slices.Index([]bool{h.state != Working, h.latency > minLatency+maxLatencyExcess, server == askedServer, true}, true)
 	}
-	return append(working, others...)
+	ordered := slices.Clone(servers)
+	rand.Shuffle(len(ordered), func(i, j int) { ordered[i], ordered[j] = ordered[j], ordered[i] })
+	slices.SortStableFunc(ordered, func(a, b string) int { return rankServer(b) - rankServer(a) })
+	return ordered
 }
 
 // startExchanges asks the first of orderServers, and adds the next one whenever the last is unreachable or has left a lookup
 // without an answer for firstRetransmitDelay.
 func (b *batch) startExchanges() {
-	for offset, server := range b.orderServers() {
+	for offset, server := range b.client.orderServers(b.servers, b.streamServer) {
 		unreachable := make(chan struct{}, 1)
 		go b.queryServer(server, unreachable)
 		if offset == len(b.servers)-1 {
@@ -155,6 +187,11 @@ func (b *batch) exchangeUDP(server string) {
 	}
 	handleResponse := func(response []byte) { b.handleResponse(server, response, firstID, hasResponse, controls) }
 	for delay := firstRetransmitDelay; ; delay = min(2*delay, maxRetransmitDelay) {
+		if isRetransmission := delay > firstRetransmitDelay || b.streamServer != ""; isRetransmission {
+			if created := b.createControl(server); created != nil {
+				controls = append(controls, created)
+			}
+		}
 		if socketloop.WriteDatagrams(conn, len(b.lookups)+len(controls), encodeQuery) != nil {
 			return
 		}
@@ -166,9 +203,6 @@ func (b *batch) exchangeUDP(server string) {
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
-		}
-		if created := b.createControl(server); created != nil {
-			controls = append(controls, created)
 		}
 	}
 }

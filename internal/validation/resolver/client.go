@@ -1,6 +1,6 @@
 // Package resolver is a DNS stub resolver. It sends queries to configured recursive resolvers in
-// batches over UDP, with retransmission, and over TCP when a response is truncated. It caches
-// nothing: every answer is to a query that was sent after the lookup started.
+// batches over UDP, with retransmission, and over TCP when a response is truncated. Under load, a lookup's
+// first query is pipelined on a TCP connection. It caches nothing: every answer is to a query that was sent after the lookup started.
 package resolver
 
 import (
@@ -38,10 +38,15 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 // dialSocket is the DialFunc for the operating system's sockets.
 func dialSocket(ctx context.Context, network, server string) (net.Conn, error) {
-	if address, err := netip.ParseAddrPort(server); err == nil && network == "udp" {
+	address, err := netip.ParseAddrPort(server)
+	switch {
+	case err != nil:
+		return new(net.Dialer).DialContext(ctx, network, server)
+	case network == "udp":
 		return socketloop.DialUDP(address)
+	default:
+		return socketloop.Dial(ctx, address, time.Hour) // ctx has the deadline.
 	}
-	return new(net.Dialer).DialContext(ctx, network, server)
 }
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
@@ -55,9 +60,10 @@ type Client struct {
 	dial            DialFunc
 
 	mutex     sync.Mutex
-	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize
+	queued    map[Question]*Lookup // not sent yet
 	timer     *time.Timer          // calls flushQueue; pending whenever queued is not empty
 	lastFlush time.Time
+	streams   streamState
 }
 
 // New returns a client of the resolvers at servers (HOST:PORT). A lookup fails after timeout.
@@ -99,6 +105,9 @@ type Lookup struct {
 	answer       Answer
 	err          error
 
+	isMarker bool   // see stream
+	fallback *batch // the batch that took over from a stream; guarded by the mutex of that stream
+
 	controlStart time.Time // see StartWithControls; not changed once the lookup is sent
 	controlMutex sync.Mutex
 	controls     []*control
@@ -126,11 +135,11 @@ func (c *Client) StartWithControls(question Question, controlStart time.Time) *L
 	lookup := newLookup(question)
 	lookup.controlStart = controlStart
 	c.queued[question] = lookup
-	switch len(c.queued) {
-	case 1:
+	switch {
+	case len(c.queued) == 1:
 		c.timer.Reset(c.getFlushDelay())
-	case maxBatchSize:
-		go c.takeBatch().run(c.ctx)
+	case len(c.queued) >= maxBatchSize && c.streams.current == nil:
+		go c.sendLookups(c.takeQueue())
 	}
 	return lookup
 }
@@ -160,22 +169,29 @@ func (c *Client) getFlushDelay() time.Duration {
 
 func (c *Client) flushQueue() {
 	c.mutex.Lock()
-	queued := c.takeBatch()
+	lookups, selected := c.takeQueue()
 	c.mutex.Unlock()
-	if len(queued.lookups) > 0 {
-		queued.run(c.ctx)
-	}
+	c.sendLookups(lookups, selected)
 }
 
-// takeBatch empties the queue. The caller holds the mutex.
-func (c *Client) takeBatch() *batch {
+// takeQueue empties the queue, and returns its lookups with their stream, which may be nil. The caller holds the mutex.
+func (c *Client) takeQueue() ([]*Lookup, *stream) {
 	lookups := make([]*Lookup, 0, len(c.queued))
 	for _, lookup := range c.queued {
 		lookups = append(lookups, lookup)
 	}
 	clear(c.queued)
 	c.lastFlush = time.Now()
-	return &batch{client: c, servers: *c.servers.Load(), timeout: c.timeout, lookups: lookups}
+	return lookups, c.selectStream(len(lookups))
+}
+
+func (c *Client) sendLookups(lookups []*Lookup, selected *stream) {
+	if len(lookups) == 0 || selected != nil && selected.send(lookups, newMarker()) {
+		return
+	}
+	for _, started := range c.newBatches(lookups) {
+		go started.run()
+	}
 }
 
 func newLookup(question Question) *Lookup {

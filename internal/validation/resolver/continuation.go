@@ -34,7 +34,9 @@ func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
 	next.parent = lookup
 	next.controlStart = lookup.controlStart
 	next.aliasCount = lookup.aliasCount + 1
-	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}, isProbe: b.isProbe}).run(b.ctx)
+	continuation := b.client.newBatch(b.ctx, b.servers, b.timeout, []*Lookup{next})
+	continuation.isProbe = b.isProbe
+	continuation.run()
 	<-next.done
 	answer := next.answer
 	answer.Authenticated, answer.TTL = answer.Authenticated && partial.Authenticated, max(answer.TTL, partial.TTL)

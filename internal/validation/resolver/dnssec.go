@@ -60,8 +60,8 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 	checks := make([]*batch, len(configured))
 	for index, server := range configured {
 		lookups := []*Lookup{newLookup(newRootQuestion()), newLookup(newLocalQuestion())}
-		checks[index] = &batch{client: c, servers: []string{server}, timeout: dnssecCheckTimeout, lookups: lookups, isProbe: true}
-		go checks[index].run(c.ctx)
+		checks[index] = c.newProbe(server, dnssecCheckTimeout, lookups)
+		go checks[index].run()
 	}
 	var usable []string
 	isMissingDNSSEC := true

@@ -52,6 +52,8 @@ type monitor struct {
 // health is what the probes of one resolver have shown.
 type health struct {
 	state State
+	// latency is that of the latest query that needs no recursion, and so depends on no subscriber. It is at most about probeTimeout.
+	latency time.Duration
 	// hasRootAnswer is set once the resolver has answered for the root zone, and hasRecursed once it has for a random name.
 	hasRootAnswer, hasRecursed bool
 	// isPublic is set by RequireDNSSEC without allowIsolated, and refusesProbes if the latest probe had a random name refused.
@@ -164,7 +166,7 @@ func (m *monitor) runProbe(nameCount int, timeout time.Duration) (result probeRe
 	for range nameCount {
 		lookups = append(lookups, newLookup(newRandomQuestion()))
 	}
-	m.runLookups(lookups, timeout)
+	m.runLookups(lookups, lookups[1], timeout)
 	m.recordRootResult(lookups[0])
 	result.hasResponse = slices.ContainsFunc(lookups, hasResponse)
 	for _, random := range lookups[len(lookups)-nameCount:] {
@@ -176,12 +178,28 @@ func (m *monitor) runProbe(nameCount int, timeout time.Duration) (result probeRe
 	return result
 }
 
-// runLookups asks only the resolver of m, and returns when all lookups have finished.
-func (m *monitor) runLookups(lookups []*Lookup, timeout time.Duration) {
-	(&batch{client: m.client, servers: []string{m.server}, timeout: timeout, lookups: lookups, isProbe: true}).run(m.client.ctx)
+// runLookups asks only the resolver of m, and returns when all lookups have finished. It records the latency of timed, one of them.
+func (m *monitor) runLookups(lookups []*Lookup, timed *Lookup, timeout time.Duration) {
+	startTime := time.Now()
+	go m.client.newProbe(m.server, timeout, lookups).run()
+	select {
+	case <-timed.done:
+	case <-time.After(probeTimeout):
+	}
+	if _, err := timed.GetResult(); errors.Is(err, ErrUnavailable) {
+		m.recordLatency(probeTimeout)
+	} else {
+		m.recordLatency(time.Since(startTime))
+	}
 	for _, lookup := range lookups {
 		<-lookup.done
 	}
+}
+
+func (m *monitor) recordLatency(latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.latency = latency
 }
 
 func (m *monitor) recordRootResult(root *Lookup) {
