@@ -22,6 +22,8 @@ type Loop interface {
 	After(delay time.Duration, callback func()) (cancel func())
 	// Go runs work, which may block, off the loop, and then done on the loop.
 	Go(work, done func())
+	// GoMeasured is Go, and passes done the duration of work without the waits for a goroutine and for the loop.
+	GoMeasured(work func(), done func(duration time.Duration))
 }
 
 // Runner is the Loop of a real process.
@@ -111,6 +113,16 @@ func (r *Runner) Go(work, done func()) {
 		work()
 		r.Post(done)
 	})
+}
+
+// GoMeasured implements Loop.
+func (r *Runner) GoMeasured(work func(), done func(duration time.Duration)) {
+	var duration time.Duration
+	r.Go(func() {
+		startTime := time.Now()
+		work()
+		duration = time.Since(startTime)
+	}, func() { done(duration) })
 }
 
 // Run executes callback on the loop and waits for it. It must not be called on the loop or

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"heliotrope.example/mtca/internal/raftgroup/leadership"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 )
 
@@ -62,8 +61,9 @@ func (e *election) tick() {
 			return
 		}
 		s.archiver.countTick()
+		s.transfer.countTick()
 		if age := s.writes.getWriteAge(); age > stalledWriteTimeout {
-			s.transfer.transferToBestFollower(func(f leadership.Follower) bool { return age > 2*f.Eligibility.Latency })
+			s.transfer.transferFromStalledDisk(age)
 		} else {
 			s.transfer.tick()
 			s.change.tick()

@@ -100,7 +100,7 @@ func TestGroupRemovesItsLeaderAndADeadReplica(t *testing.T) {
 	g := startChangingGroup(t, nil)
 	g.changeVoters(5)
 	leader, _ := g.splitRoles()
-	leader.replica.session.transfer.transferTo(4)
+	leader.replica.session.transfer.drainAndTransferTo(4)
 	g.waitUntil(5*time.Second, "replica 4 leads", func() bool { return g.findLeader() == g.members[3] })
 	g.distributeFile(groupFile{5, 3})
 	g.members[4].Kill()

@@ -236,3 +236,37 @@ func TestLeaderMustReachTheLeaderOfEveryDependency(t *testing.T) {
 		t.Errorf("the leadership has changed %d times, expected one change to a replica that reaches both groups", count)
 	}
 }
+
+// busyLoop delays timers and the completion of work by queueDelay while its replica leads.
+type busyLoop struct {
+	*simenv.Process
+	member     *testMember
+	queueDelay *time.Duration
+}
+
+func (l busyLoop) getDelay() time.Duration {
+	if l.member.list.leader {
+		return *l.queueDelay
+	}
+	return 0
+}
+
+func (l busyLoop) After(delay time.Duration, callback func()) (cancel func()) {
+	return l.Process.After(delay+l.getDelay(), callback)
+}
+
+func (l busyLoop) GoMeasured(work func(), done func(time.Duration)) {
+	l.Process.GoMeasured(work, func(duration time.Duration) { l.Process.After(l.getDelay(), func() { done(duration) }) })
+}
+
+func TestBusyEventLoopCausesNoTransfer(t *testing.T) {
+	g, queueDelay := newTestGroup(t, 3), new(time.Duration)
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.Loop = busyLoop{config.Loop.(*simenv.Process), member, queueDelay} }
+	}
+	g.startAll()
+	*queueDelay = 200 * time.Millisecond
+	if count := g.countLeaderChanges(time.Minute); count != 0 {
+		t.Errorf("%d changes of leader, expected none", count)
+	}
+}

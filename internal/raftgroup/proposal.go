@@ -104,7 +104,9 @@ func (queue *proposalQueue) admitRequest() error {
 	queue.flushScheduled = true
 	flush := func() {
 		queue.flushScheduled = false
-		queue.flushRequests()
+		if queue.session.transfer.targetID == raft.None {
+			queue.flushRequests()
+		}
 	}
 	if delay := queue.getFlushDelay(); delay > 0 {
 		queue.session.after(delay, flush)
@@ -153,6 +155,9 @@ func (queue *proposalQueue) requestReadIndex(pending *pendingEntry) {
 	queue.adjustPendingTotals(pending, +1)
 	s.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, pending.index))
 }
+
+// isDrained reports whether no request awaits Raft or the archive.
+func (queue *proposalQueue) isDrained() bool { return queue.pendingCount == queue.open.countRequests() }
 
 func (p *pendingEntry) countRequests() int { return len(p.commands) + len(p.reads) }
 

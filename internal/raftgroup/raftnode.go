@@ -53,6 +53,7 @@ func (s *session) processReady() {
 	for s.node != nil && !s.detached {
 		if s.archiver != nil {
 			s.change.recordFirstMembership()
+			s.transfer.advance()
 			s.archiver.advance()
 		}
 		if s.detached || s.node == nil {
@@ -116,7 +117,7 @@ func (s *session) observeRole(state *raft.SoftState) {
 	}
 	if leaderTerm != s.leaderTerm {
 		s.leaderTerm = leaderTerm
-		s.transfer.resetTimers()
+		s.transfer.reset()
 		s.election.resetTimer(electionTicks)
 		s.proposals.failPending()
 		s.setServing(false)

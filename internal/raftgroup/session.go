@@ -39,6 +39,8 @@ type session struct {
 	opened    bool // disk, state and log are set
 	isLogOnly bool // the state database is corrupt, so opened stays false
 	detached  bool // no callback of the session runs any more
+	// tickDueTime is when the last tick would have run on an idle loop, and nextTickTime is that for the next.
+	tickDueTime, nextTickTime time.Duration
 	// guard covers all work off the loop, so that closeFiles can wait for it.
 	guard storage.Guard
 	fence *statedb.Fence
@@ -155,6 +157,7 @@ func (r *Replica) releaseSession(s *session, next func()) {
 }
 
 func (s *session) tick() {
+	s.tickDueTime, s.nextTickTime = s.nextTickTime, s.config.Loop.Monotonic()+tickInterval
 	s.after(tickInterval, s.tick)
 	s.progress.tick()
 	s.writerFence.tick()
@@ -216,31 +219,40 @@ func (s *session) after(delay time.Duration, event func()) {
 
 // runWork runs work off the loop, and then done on it. An error from work fails the session.
 func (s *session) runWork(work func() error, done func()) {
+	s.runMeasuredWork(work, func(time.Duration) { done() })
+}
+
+// runMeasuredWork is runWork, and passes done the duration of work alone.
+func (s *session) runMeasuredWork(work func() error, done func(duration time.Duration)) {
 	var err error
-	s.runUnguardedWork(func() { err = s.guard.Run(work) }, func() {
+	s.startWork(func() { err = s.guard.Run(work) }, func(duration time.Duration) {
 		if err != nil {
 			s.fail(err)
 		} else {
-			done()
+			done(duration)
 		}
 	})
 }
 
 // runUnguardedWork is runWork for work that closeFiles need not wait for.
 func (s *session) runUnguardedWork(work, done func()) {
+	s.startWork(work, func(time.Duration) { done() })
+}
+
+func (s *session) startWork(work func(), done func(duration time.Duration)) {
 	var panicError error
-	s.config.Loop.Go(func() {
+	s.config.Loop.GoMeasured(func() {
 		defer func() {
 			if value := recover(); value != nil {
 				panicError = s.convertPanic(value)
 			}
 		}()
 		work()
-	}, func() {
+	}, func(duration time.Duration) {
 		if panicError != nil {
 			s.fail(panicError)
 		}
-		s.run(done)
+		s.run(func() { done(duration) })
 	})
 }
 

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -15,12 +16,20 @@ type transferController struct {
 	session *session
 
 	policy leadership.Policy
+	// targetID is set from the decision for a transfer until that ends. New requests wait meanwhile; see drainAndTransferTo.
+	targetID uint64
+	// drainTicks is how much longer the transfer waits for the earlier requests. isRequested means that Raft has been told.
+	drainTicks  int
+	isRequested bool
 }
+
+// maxDrainTicks exceeds the duration of a commit under load.
+const maxDrainTicks = 3
 
 // tick runs on a leader.
 func (t *transferController) tick() {
 	s := t.session
-	if !s.serving && s.objection == "" || s.node.BasicStatus().LeadTransferee != raft.None {
+	if !s.serving && s.objection == "" || t.targetID != raft.None || s.node.BasicStatus().LeadTransferee != raft.None {
 		t.policy.ResetTimers()
 		return
 	}
@@ -39,7 +48,7 @@ func (t *transferController) tick() {
 			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Eligibility.ClientCount,
 			"latency", own.Latency, "target_latency", target.Eligibility.Latency)
 	}
-	t.transferTo(selected.Target.ID)
+	t.drainAndTransferTo(selected.Target.ID)
 }
 
 // listEligibleFollowers returns the active followers that may lead.
@@ -57,25 +66,52 @@ func (t *transferController) listEligibleFollowers() (followers []leadership.Fol
 
 // transferToAnyFollower transfers leadership to the best follower, even if this replica is more eligible.
 func (t *transferController) transferToAnyFollower() {
-	if t.session.leaderTerm != 0 {
-		t.transferToBestFollower(func(leadership.Follower) bool { return true })
+	if t.session.leaderTerm != 0 && t.targetID == raft.None {
+		t.drainAndTransferTo(leadership.FindBestFollower(t.listEligibleFollowers(), func(leadership.Follower) bool { return true }).ID)
 	}
 }
 
-func (t *transferController) transferToBestFollower(isEligible func(leadership.Follower) bool) {
-	if target := leadership.FindBestFollower(t.listEligibleFollowers(), isEligible); target.ID != raft.None {
-		t.transferTo(target.ID)
+// transferFromStalledDisk does not wait for the pending requests, which need that disk. Raft rejects proposals until the
+// target leads, or for checkQuorumTicks.
+func (t *transferController) transferFromStalledDisk(writeAge time.Duration) {
+	isFaster := func(f leadership.Follower) bool { return writeAge > 2*f.Eligibility.Latency }
+	if target := leadership.FindBestFollower(t.listEligibleFollowers(), isFaster); target.ID != raft.None {
+		t.session.proposals.flushRequests()
+		t.session.node.TransferLeader(target.ID)
 	}
 }
 
-// transferTo makes Raft reject proposals until targetID leads, or for checkQuorumTicks.
-func (t *transferController) transferTo(targetID uint64) {
+// drainAndTransferTo completes the pending requests first, so that none ends with an unknown outcome. Later ones wait. They
+// are redirected without an effect if the transfer succeeds, and served if it does not. It does nothing if targetID is 0.
+func (t *transferController) drainAndTransferTo(targetID uint64) {
+	t.session.proposals.flushRequests()
+	t.targetID, t.drainTicks, t.isRequested = targetID, maxDrainTicks, false
+}
+
+func (t *transferController) countTick() { t.drainTicks-- }
+
+// advance runs after every event of a leader.
+func (t *transferController) advance() {
 	s := t.session
-	s.proposals.flushRequests()
-	s.node.TransferLeader(targetID)
+	if t.targetID == raft.None {
+		return
+	}
+	if !t.isRequested && (t.drainTicks <= 0 || s.proposals.isDrained()) {
+		t.isRequested = true
+		s.node.TransferLeader(t.targetID)
+	}
+	// Raft also forgets the target when it steps down, which observeRole is then about to notice.
+	if status := s.node.BasicStatus(); t.isRequested && status.LeadTransferee == raft.None && status.RaftState == raft.StateLeader {
+		t.targetID = raft.None
+		s.proposals.flushRequests()
+	}
 }
 
-func (t *transferController) resetTimers() { t.policy.ResetTimers() }
+// reset follows a change of the leader.
+func (t *transferController) reset() {
+	t.targetID = raft.None
+	t.policy.ResetTimers()
+}
 
 // adoptBackoff copies the backoff counts of the leader, so that they outlast a change of leader.
 func (t *transferController) adoptBackoff(leader *peerStatus) {

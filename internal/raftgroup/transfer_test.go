@@ -1,9 +1,12 @@
 package raftgroup
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -101,4 +104,44 @@ func TestReplicaThatFailsAsLeaderIsTriedLessOften(t *testing.T) {
 	if leadershipTransferCount < 5 || leadershipTransferCount > 12 {
 		t.Errorf("%d leadership transfers in 10 minutes, expected 5 to 12", leadershipTransferCount)
 	}
+}
+
+func TestTransferLeavesNoOutcomeUnknown(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	for round := range 10 {
+		leader, _ := g.splitRoles()
+		var earlier, later []*error
+		for i := range 20 {
+			g.Run(time.Millisecond)
+			earlier = append(earlier, g.propose(leader, fmt.Sprint("earlier-", round, "-", i)), g.read(leader))
+		}
+		leader.replica.TransferLeadership()
+		for i := range 20 {
+			g.Run(time.Millisecond)
+			later = append(later, g.propose(leader, fmt.Sprint("later-", round, "-", i)))
+		}
+		for _, outcome := range earlier {
+			requireErrorIs(t, g.awaitOutcome(outcome), nil)
+		}
+		for _, outcome := range later {
+			requireErrorIs(t, g.awaitOutcome(outcome), rpc.ErrNotLeader)
+		}
+		g.checkConvergence()
+		if commands := g.findLeader().list.commands; !slices.Equal(commands, g.acknowledged) {
+			t.Fatalf("the group has the commands %q, expected only %q", commands, g.acknowledged)
+		}
+	}
+}
+
+func TestRequestsDuringAFailedTransferAreServed(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, followers := g.splitRoles()
+	term := leader.replica.Status().Term
+	leader.replica.session.post(func() { leader.replica.session.transfer.drainAndTransferTo(followers[0].replica.config.ID) })
+	g.Isolate(followers[0].Name)
+	g.Run(tickInterval)
+	command, read := g.propose(leader, "delayed"), g.read(leader)
+	requireErrorIs(t, g.awaitOutcome(command), nil)
+	requireErrorIs(t, g.awaitOutcome(read), nil)
+	g.requireLeader(leader, term)
 }

@@ -108,11 +108,10 @@ func (queue *writeQueue) startWrite() {
 	queue.requests, queue.inProgress = nil, requests
 	queue.isBusy, queue.startTime = true, s.config.Loop.Monotonic()
 	var changes []wal.Change
-	s.runWork(func() (err error) {
+	s.runMeasuredWork(func() (err error) {
 		changes, err = s.disk.write(requests)
 		return err
-	}, func() {
-		duration := s.config.Loop.Monotonic() - queue.startTime
+	}, func(duration time.Duration) {
 		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
 		s.measurements.recordWrite(duration)
 		s.log.ApplyChanges(changes)
@@ -130,10 +129,11 @@ func (queue *writeQueue) startWrite() {
 	})
 }
 
-// getWriteAge returns how long the log write in progress has lasted, or 0.
+// getWriteAge returns how long the log write in progress had lasted when the last tick was due, or 0. It may have ended since,
+// with its completion in the queue of a busy loop.
 func (queue *writeQueue) getWriteAge() time.Duration {
 	if !queue.isBusy {
 		return 0
 	}
-	return queue.session.config.Loop.Monotonic() - queue.startTime
+	return max(queue.session.tickDueTime-queue.startTime, 0)
 }

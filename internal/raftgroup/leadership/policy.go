@@ -19,6 +19,10 @@ const (
 	reachabilityMargin = 500 * time.Millisecond
 	// latencyDelay is how long a follower must be much faster than the leader.
 	latencyDelay = 1500 * time.Millisecond
+	// Load causes small differences for seconds, and they harm few requests. So each delay is inversely proportional to a
+	// difference below severeLatency, or below half of the clients, up to maxDelayFactor times (journal/transfers-under-load.md).
+	severeLatency  = 200 * time.Millisecond
+	maxDelayFactor = 20
 	// A leadership transfer has succeeded once no follower was more eligible than the new leader for transferConfirmationTime, doubled
 	// for each earlier leadership transfer that has not.
 	transferConfirmationTime = 5 * time.Second
@@ -106,23 +110,33 @@ func (p *Policy) updateSuperiorTimes(o *Observation) (hasIneligibility bool) {
 	return len(p.superiorTimes) > 0
 }
 
-// getDelay returns how long d must last before a transfer. Latency backs off faster, because the load of leading may be its cause.
-func (p *Policy) getDelay(d Ineligibility, probeInterval time.Duration) time.Duration {
-	switch d {
+// getDelay returns how long a follower with other must be more eligible before a transfer. Latency backs off faster, because the
+// load of leading may be its cause.
+func (p *Policy) getDelay(o *Observation, other Eligibility) time.Duration {
+	switch own := o.Own; own.findIneligibility(other) {
 	case IneligibilityReachability:
-		return probeInterval + reachabilityMargin<<p.BackoffCount
+		margin := reachabilityMargin
+		if own.Causes == other.Causes && own.ClientCount < other.ClientCount && own.countArchives() >= other.countArchives() {
+			margin = scaleDelay(margin, float64(other.ClientCount)/float64(2*(other.ClientCount-own.ClientCount)))
+		}
+		return o.ProbeInterval + max(margin, reachabilityMargin<<p.BackoffCount)
 	case IneligibilityLatency:
-		return latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxBackoffDoublings+1)
+		backoffDelay := latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxBackoffDoublings+1)
+		return max(scaleDelay(latencyDelay, float64(severeLatency)/float64(own.Latency-other.Latency)), backoffDelay)
 	default:
 		return 0
 	}
+}
+
+func scaleDelay(delay time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(delay) * min(factor, maxDelayFactor))
 }
 
 // selectMoreEligibleFollower selects a follower that has been more eligible for long enough.
 func (p *Policy) selectMoreEligibleFollower(o *Observation) Transfer {
 	p.confirmationTime, p.stableTime = 0, 0
 	target := FindBestFollower(o.Followers, func(f Follower) bool {
-		return f.IsReady && p.superiorTimes[f.ID] > p.getDelay(o.Own.findIneligibility(f.Eligibility), o.ProbeInterval)
+		return f.IsReady && p.superiorTimes[f.ID] > p.getDelay(o, f.Eligibility)
 	})
 	if target.ID == 0 {
 		return Transfer{}

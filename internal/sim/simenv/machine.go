@@ -171,6 +171,12 @@ func (p *Process) Go(work, done func()) {
 	})
 }
 
+// GoMeasured implements eventloop.Loop. The simulated loop has no queue, so all of the latency belongs to work.
+func (p *Process) GoMeasured(work func(), done func(duration time.Duration)) {
+	startTime := p.Monotonic()
+	p.Go(work, func() { done(p.Monotonic() - startTime) })
+}
+
 // TunePebble makes a small database that writes only while its caller waits for it.
 func TunePebble(options *pebble.Options) {
 	options.CacheSize = 8 << 20
