@@ -92,6 +92,7 @@ type archiver struct {
 	generationCause string
 
 	snapshots snapshotUploader
+	upload    *snapshotUpload // or nil
 	// scrubber lasts for the whole term, because its cycle may be longer than the time between two snapshots or outages.
 	scrubber *walarchive.Scrubber
 	// failedScrubCount is the number of consecutive reads of the snapshot or the log that have failed.

@@ -4,17 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/walarchive"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
 	// archiveEntryOverheadBytes is added to the size of each entry, because an object occupies at least a block.
 	archiveEntryOverheadBytes = 4 << 10
-	// A snapshot reads the whole state, so one is due only when the log has grown by this fraction of it.
-	snapshotStateFraction = 2
-	scrubIntervalTicks    = 10
+	// A snapshot may read the whole state, so one is due only when the log has grown by a fraction of it. Each is random
+	// in this range, so that equal shards do not upload together.
+	minSnapshotFraction, maxSnapshotFraction = 0.5, 0.75
+
+	scrubIntervalTicks = 10
 	// The archive no longer counts as complete after maxFailedScrubCount consecutive failures to verify it.
 	maxFailedScrubCount = 3
 )
@@ -29,12 +34,26 @@ type snapshotUploader struct {
 	generation uint64
 	index      uint64
 	logBytes   uint64 // archiveRecord.LogBytes
-	stateBytes uint64
+	// intervalBytes of further log make the next snapshot due.
+	intervalBytes uint64
 	// isUnreadable means that those fields are zero because the store does not return the snapshot's manifest or lists.
 	isUnreadable bool
 
 	// corruption, unless it is nil, makes the next examineHead start a generation.
 	corruption error
+}
+
+// snapshotUpload is an upload in progress. It outlasts a restart of the snapshotUploader.
+type snapshotUpload struct {
+	isPaced atomic.Bool
+	// At overdueLogBytes the log has twice the size that made the snapshot due.
+	overdueLogBytes uint64
+}
+
+// archivedState lets a snapshot skip the key ranges whose files have not changed since an earlier one (journal/incremental-snapshots.md).
+type archivedState struct {
+	files writebuffer.FileList
+	parts walarchive.StateParts
 }
 
 func (u *snapshotUploader) isCurrent(generation uint64) bool {
@@ -43,7 +62,7 @@ func (u *snapshotUploader) isCurrent(generation uint64) bool {
 
 // isDue also counts entries, because each may be an object, which costs the store memory and a replay a call.
 func (u *snapshotUploader) isDue(applied *appliedRecord, limits *Limits) bool {
-	return applied.Archive.LogBytes >= u.logBytes+max(limits.ArchiveSnapshotBytes, u.stateBytes/snapshotStateFraction) ||
+	return applied.Archive.LogBytes >= u.logBytes+u.intervalBytes ||
 		applied.Position.Index >= u.index+limits.ArchiveSnapshotEntries
 }
 
@@ -51,6 +70,9 @@ func (a *archiver) advanceSnapshots() {
 	s := a.session
 	applied := &s.applied.Archive
 	u := &a.snapshots
+	if a.upload != nil {
+		a.updatePacing()
+	}
 	if u.isCalling || u.waitTicks > 0 || a.phase != phaseAppending || a.head.Generation != a.generation || applied.Generation != a.generation ||
 		s.applied.Position.Index < a.repairEntryIndex {
 		return
@@ -89,7 +111,7 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, isRead bo
 		}
 		return call(ctx)
 	}, func(err error) {
-		u.isCalling = false
+		u.isCalling, a.upload = false, nil
 		unreadable, isUnreadable := errors.AsType[*walarchive.UnreadableError](err)
 		if !isUnreadable && (err != nil || u.isLocated) { // locateSnapshot ends in either way between the attempts.
 			a.readFailures.record(err, s.config.Loop.Monotonic(), a.phase == phaseAppending)
@@ -140,7 +162,9 @@ func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
 	}
 	if applied, err := rpc.Decode[appliedRecord](snapshot.Metadata); err == nil {
 		u.generation, u.index = snapshot.Generation, applied.Position.Index
-		u.logBytes, u.stateBytes = applied.Archive.LogBytes, uint64(snapshot.StateBytes)
+		fraction := minSnapshotFraction + (maxSnapshotFraction-minSnapshotFraction)*hashToFraction(snapshot.Metadata)
+		u.logBytes = applied.Archive.LogBytes
+		u.intervalBytes = max(a.session.config.Limits.ArchiveSnapshotBytes, uint64(fraction*float64(snapshot.StateBytes)))
 	}
 	if u.generation == a.unfinishedGeneration {
 		a.unfinishedGeneration = 0
@@ -150,16 +174,28 @@ func (a *archiver) recordSnapshot(snapshot *walarchive.Snapshot) {
 	}
 }
 
+// hashToFraction returns a number in [0, 1). For an applied record, which names its group, every leader gets the same.
+func hashToFraction(data []byte) float64 { return float64(crc32.ChecksumIEEE(data)) / (1 << 32) }
+
+// updatePacing lets an upload run at full speed while a repair or the end of a suspension waits for it, or once it has fallen behind the log.
+func (a *archiver) updatePacing() {
+	u, applied := &a.snapshots, &a.session.applied.Archive
+	isAwaited := !a.record.IsActive && !u.isCurrent(a.record.Generation) || u.isUnreadable || applied.RepairIndex != 0
+	a.upload.isPaced.Store(!isAwaited && applied.LogBytes < a.upload.overdueLogBytes)
+}
+
 // uploadSnapshot stores the applied state as keys and values, which are the same on every replica.
 //
 // Recovery: the snapshot counts once its manifest exists. The next leader reuses the parts of an unfinished one.
 func (a *archiver) uploadSnapshot() {
 	s := a.session
-	state := s.state
+	state, upload := s.state, &snapshotUpload{overdueLogBytes: a.snapshots.logBytes + 2*a.snapshots.intervalBytes}
+	a.upload = upload
+	a.updatePacing()
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) error {
 		return state.Guard.Run(func() (err error) {
-			snapshot, err = s.config.writeSnapshot(ctx, a.archive, state)
+			snapshot, err = s.config.writeSnapshot(ctx, a.archive, state, upload.isPaced.Load)
 			return err
 		})
 	}, false, func() {
@@ -172,7 +208,7 @@ func (a *archiver) uploadSnapshot() {
 	})
 }
 
-func (c *Config) writeSnapshot(ctx context.Context, archive *walarchive.Archive, state *stateStore) (_ *walarchive.Snapshot, err error) {
+func (c *Config) writeSnapshot(ctx context.Context, archive *walarchive.Archive, state *stateStore, isPaced func() bool) (_ *walarchive.Snapshot, err error) {
 	writer, err := archive.BeginSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -185,9 +221,15 @@ func (c *Config) writeSnapshot(ctx context.Context, archive *walarchive.Archive,
 	if applied.Archive.RepairsParts {
 		writer.DisableReuse()
 	}
-	if err := writer.WriteState(ctx, view); err != nil {
+	options := walarchive.StateOptions{IsPaced: isPaced}
+	if earlier := state.archived.Load(); earlier != nil {
+		options.Earlier, options.IsUnchanged = earlier.parts, writebuffer.CompareFiles(earlier.files, view.Files)
+	}
+	parts, err := writer.WriteState(ctx, view, options)
+	if err != nil {
 		return nil, err
 	}
+	state.archived.Store(&archivedState{view.Files, parts})
 	if external, ok := c.StateMachine.(ArchivedState); ok {
 		if err := external.ExportExternal(ctx, view, writer); err != nil {
 			return nil, fmt.Errorf("archiving the external state: %w", err)

@@ -149,3 +149,23 @@ func TestScrubCoversAllPartsDespiteLeaderChanges(t *testing.T) {
 		g.Run(2 * time.Second)
 	})
 }
+
+func TestSnapshotIsPacedUnlessItIsAwaitedOrOverdue(t *testing.T) {
+	for name, test := range map[string]struct {
+		isActive, isLocated bool
+		logBytes            uint64
+		expected            bool
+	}{
+		"periodic":                       {true, true, 99, true},
+		"suspension that needs none":     {false, true, 99, true},
+		"after an error of an append":    {true, false, 99, true},
+		"suspension that needs the call": {false, false, 99, false},
+		"overdue":                        {true, true, 100, false},
+	} {
+		a := &archiver{session: &session{}, upload: &snapshotUpload{overdueLogBytes: 100}}
+		a.record.IsActive, a.snapshots.isLocated, a.session.applied.Archive.LogBytes = test.isActive, test.isLocated, test.logBytes
+		if a.updatePacing(); a.upload.isPaced.Load() != test.expected {
+			t.Errorf("%s: isPaced = %t, expected %t", name, !test.expected, test.expected)
+		}
+	}
+}

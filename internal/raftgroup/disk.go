@@ -226,7 +226,7 @@ func (d *disk) openState(generation uint64, create bool) (*stateStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	state := &stateStore{opened, d.config.Group, generation}
+	state := &stateStore{DB: opened, group: d.config.Group, generation: generation}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.stores = append(d.stores, state)

@@ -46,7 +46,7 @@ func newExport(state *stateStore, downloadID, appliedIndex uint64) *export {
 	e.takeSnapshot = sync.OnceValue(func() error {
 		return state.Guard.Run(func() error {
 			snapshot, applied, err := state.takeSnapshot()
-			e.snapshot, e.snapshotIndex = snapshot, applied.Position.Index
+			e.snapshot, e.snapshotIndex = snapshot.Snapshot, applied.Position.Index
 			return err
 		})
 	})

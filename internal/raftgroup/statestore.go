@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +17,8 @@ type stateStore struct {
 	*statedb.DB
 	group      string
 	generation uint64
+	// archived describes the state that the last snapshot for the archive has read, or is nil.
+	archived atomic.Pointer[archivedState]
 }
 
 func (c *Config) makeDatabaseConfig() statedb.Config {
@@ -57,14 +60,14 @@ func (s *stateStore) flushUnlessClosed() error {
 
 // takeSnapshot returns a snapshot with at least the entries that were applied before the call, and its applied record.
 // It requires the guard.
-func (s *stateStore) takeSnapshot() (*pebble.Snapshot, appliedRecord, error) {
+func (s *stateStore) takeSnapshot() (statedb.Snapshot, appliedRecord, error) {
 	snapshot, encoded, err := s.TakePebbleSnapshot()
 	if err != nil {
-		return nil, appliedRecord{}, err
+		return statedb.Snapshot{}, appliedRecord{}, err
 	}
 	applied, err := s.decodeAppliedRecord(encoded)
 	if err != nil {
-		return nil, applied, errors.Join(err, snapshot.Close())
+		return statedb.Snapshot{}, applied, errors.Join(err, snapshot.Close())
 	}
 	return snapshot, applied, nil
 }

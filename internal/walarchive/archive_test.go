@@ -78,11 +78,17 @@ func makeRecords(count int) map[string]string {
 	return records
 }
 
+func writeRecords(t *testing.T, writer *SnapshotWriter, records map[string]string) {
+	t.Helper()
+	_, err := writer.WriteState(t.Context(), openState(t, records), StateOptions{})
+	requireErrorIs(t, err, nil)
+}
+
 func commitSnapshot(t *testing.T, archive *Archive, records map[string]string, info SnapshotInfo) *Snapshot {
 	t.Helper()
 	writer, err := archive.BeginSnapshot(t.Context())
 	requireErrorIs(t, err, nil)
-	requireErrorIs(t, writer.WriteState(t.Context(), openState(t, records)), nil)
+	writeRecords(t, writer, records)
 	snapshot, err := writer.Commit(t.Context(), info)
 	requireErrorIs(t, err, nil)
 	return snapshot

@@ -82,7 +82,7 @@ func TestCorruptUploadOfAnInterruptedSnapshotIsReplaced(t *testing.T) {
 	archive := newTestArchive(t, store, 1)
 	interrupted, err := archive.BeginSnapshot(t.Context())
 	requireErrorIs(t, err, nil)
-	requireErrorIs(t, interrupted.WriteState(t.Context(), openState(t, makeRecords(100))), nil)
+	writeRecords(t, interrupted, makeRecords(100))
 	store.Corrupt(listNames(store, "blob")[0])
 	requireState(t, commitSnapshot(t, archive, makeRecords(100), SnapshotInfo{Generation: 1}), makeRecords(100))
 }
@@ -186,7 +186,7 @@ func TestOnlyChangedRangesAreUploaded(t *testing.T) {
 	records := makeRecords(2000)
 	interrupted, err := newTestArchive(t, store, 1).BeginSnapshot(t.Context())
 	requireErrorIs(t, err, nil)
-	requireErrorIs(t, interrupted.WriteState(t.Context(), openState(t, records)), nil)
+	writeRecords(t, interrupted, records)
 	fullCount := store.blobCount
 
 	archive := newTestArchive(t, store, 1)

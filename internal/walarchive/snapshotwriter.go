@@ -159,12 +159,18 @@ func (w *SnapshotWriter) recordPart(added part) {
 	w.parts[added.name] = added
 }
 
+func (w *SnapshotWriter) findBlob(hash blobHash) (blob blobID, isStored bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	blob, isStored = w.blobs[hash]
+	return blob, isStored
+}
+
+// storeBlob does not keep data.
 func (w *SnapshotWriter) storeBlob(ctx context.Context, data []byte) (blobID, error) {
 	a := w.archive
 	hash := a.cipher.hashBlob(data)
-	w.mutex.Lock()
-	blob, isStored := w.blobs[hash]
-	w.mutex.Unlock()
+	blob, isStored := w.findBlob(hash)
 	if isStored {
 		return blob, nil
 	}

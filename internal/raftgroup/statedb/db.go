@@ -240,15 +240,25 @@ func (d *DB) GetNominalBytes() int { return int(d.options.MemTableSize) }
 // StopPacing lets compactions run at full speed.
 func (d *DB) StopPacing() { d.pacer.stop() }
 
+// Snapshot is the state after one update.
+type Snapshot struct {
+	*pebble.Snapshot
+	// Files contain all of it. They are nil without a write buffer.
+	Files writebuffer.FileList
+}
+
 // TakePebbleSnapshot returns a snapshot with at least the updates before the call, and its applied record or nil. It requires the guard.
-func (d *DB) TakePebbleSnapshot() (*pebble.Snapshot, []byte, error) {
+func (d *DB) TakePebbleSnapshot() (snapshot Snapshot, applied []byte, err error) {
 	if err := d.flushBuffer(); err != nil {
-		return nil, nil, err
+		return Snapshot{}, nil, err
 	}
-	snapshot := d.Pebble.NewSnapshot()
-	applied, err := d.readApplied(snapshot, false)
-	if err != nil {
-		return nil, nil, errors.Join(err, snapshot.Close())
+	if d.Buffer != nil {
+		snapshot.Snapshot, snapshot.Files = d.Buffer.TakeFlushedSnapshot()
+	} else {
+		snapshot.Snapshot = d.Pebble.NewSnapshot()
+	}
+	if applied, err = d.readApplied(snapshot, false); err != nil {
+		return Snapshot{}, nil, errors.Join(err, snapshot.Close())
 	}
 	return snapshot, applied, nil
 }
