@@ -24,6 +24,10 @@ const (
 	lingerPerRequest = 2 * time.Millisecond
 	// Fewer reads than minSeparateReads wait for the entry of their batch. More are worth a ReadIndex round, which needs no fsync.
 	minSeparateReads = 64
+	// Requests that have missed the instant of their batch period get an entry of their own if that saves them maxAvoidableWait in
+	// sum. It costs the group about 2 ms of CPU time, and follows after lateGatherTime, so that it has the other late frames too.
+	maxAvoidableWait = time.Second
+	lateGatherTime   = 3 * time.Millisecond
 )
 
 // pendingEntry contains the callers that wait for one log index to be applied.
@@ -44,7 +48,9 @@ type proposalQueue struct {
 	open           pendingEntry // not yet given to Raft
 	data           []byte       // the entry for open.commands
 	flushScheduled bool
-	nextFlushTime  time.Duration
+	// nextFlushTime is the end of the linger. scheduledTime is when the scheduled flush is due, or 0 if it follows no batch period.
+	nextFlushTime, scheduledTime time.Duration
+	isEarlyFlushScheduled        bool
 
 	proposed         []*pendingEntry
 	unconfirmedReads []*pendingEntry // index numbers the ReadIndex request
@@ -98,32 +104,53 @@ func (queue *proposalQueue) admitRequest() error {
 		return fmt.Errorf("%w: %d requests with %d bytes await the group", rpc.ErrOverloaded, queue.pendingCount, queue.pendingBytes)
 	}
 	queue.pendingCount++
-	if queue.flushScheduled {
-		return nil
-	}
-	queue.flushScheduled = true
-	flush := func() {
-		queue.flushScheduled = false
-		if queue.session.transfer.targetID == raft.None {
-			queue.flushRequests()
-		}
-	}
-	if delay := queue.getFlushDelay(); delay > 0 {
-		queue.session.after(delay, flush)
-	} else {
-		queue.session.post(flush)
+	if !queue.flushScheduled {
+		queue.scheduleFlush()
+	} else if queue.scheduledTime != 0 && !queue.isEarlyFlushScheduled {
+		queue.scheduleEarlyFlush()
 	}
 	return nil
 }
 
-func (queue *proposalQueue) getFlushDelay() time.Duration {
+func (queue *proposalQueue) scheduleFlush() {
 	s := queue.session
+	now, delay := s.config.Loop.Monotonic(), time.Duration(0)
 	if s.config.GetBatchDelay != nil {
-		if delay := s.config.GetBatchDelay(); delay > 0 {
-			return delay
-		}
+		delay = s.config.GetBatchDelay()
 	}
-	return queue.nextFlushTime - s.config.Loop.Monotonic()
+	queue.flushScheduled, queue.scheduledTime = true, now+delay
+	if delay <= 0 {
+		delay, queue.scheduledTime = queue.nextFlushTime-now, 0
+	}
+	flush := func() {
+		queue.flushScheduled = false
+		queue.flushUnlessTransferring()
+	}
+	if delay > 0 {
+		s.after(delay, flush)
+	} else {
+		s.post(flush)
+	}
+}
+
+// scheduleEarlyFlush does so if the open requests would otherwise wait too long for the next batch period (journal/late-requests.md).
+func (queue *proposalQueue) scheduleEarlyFlush() {
+	s := queue.session
+	savedTime := queue.scheduledTime - s.config.Loop.Monotonic() - lateGatherTime
+	if savedTime*time.Duration(queue.open.countRequests()) < maxAvoidableWait || savedTime < 2*lateGatherTime {
+		return
+	}
+	queue.isEarlyFlushScheduled = true
+	s.after(lateGatherTime, func() {
+		queue.isEarlyFlushScheduled = false
+		queue.flushUnlessTransferring()
+	})
+}
+
+func (queue *proposalQueue) flushUnlessTransferring() {
+	if queue.session.transfer.targetID == raft.None {
+		queue.flushRequests()
+	}
 }
 
 // flushRequests turns the open requests into one Raft entry, one ReadIndex, or both.

@@ -36,6 +36,29 @@ func TestBatchDelayReplacesTheLinger(t *testing.T) {
 	}
 }
 
+func TestManyLateRequestsDoNotWaitForTheNextBatchPeriod(t *testing.T) {
+	const delay = 38 * time.Millisecond
+	g := newTestGroup(t, 3)
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.GetBatchDelay = func() time.Duration { return delay } }
+	}
+	g.startAll()
+	leader := g.findLeader()
+	for _, commandCount := range []int{10, 50} {
+		g.Run(time.Second)
+		startTime, lastIndex := g.Elapsed(), leader.replica.Status().Applied
+		var outcome *error
+		for i := range commandCount {
+			outcome = g.propose(leader, fmt.Sprint(i, " of ", commandCount))
+		}
+		requireErrorIs(t, g.awaitOutcome(outcome), nil)
+		elapsed, entryCount := g.Elapsed()-startTime, leader.replica.Status().Applied-lastIndex
+		if isEarly := elapsed < delay; isEarly != (commandCount == 50) || entryCount != 1 {
+			t.Errorf("%d commands took %v and %d entries", commandCount, elapsed, entryCount)
+		}
+	}
+}
+
 func TestOnlyManyReadsOvertakeTheEntryOfTheirBatch(t *testing.T) {
 	g := startTestGroup(t, 3)
 	for _, readCount := range []int{minSeparateReads - 1, minSeparateReads} {
