@@ -199,15 +199,22 @@ func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem
 }
 
 // exchangeHTTP requires a target that url.Parse accepted, which excludes control characters.
-func (v *Validator) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
+//
+// The first attempt leaves the closing to the CA, whose reset takes fewer packets than the site's FIN before it (journal/frontend-packets.md).
+// A retry also suits a server that sends no length, and closes only on request.
+func (c *check) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
+	var connectionField string
+	if c.isRetry || time.Until(c.deadline) < c.config.ResponseTimeout+minStepTimeout { // A timeout would leave no time for a retry.
+		connectionField = "Connection: close\r\n"
+	}
 	request := "GET " + target.RequestURI() + " HTTP/1.1\r\nHost: " + target.Host +
-		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\nConnection: close\r\n\r\n"
+		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\n" + connectionField + "\r\n"
 	if _, err := io.WriteString(stream, request); err != nil {
 		return httpResponse{}, err
 	}
 	limited := &io.LimitedReader{R: stream, N: maxResponseSize}
-	reader := v.readers.Get().(*bufio.Reader)
-	defer v.readers.Put(reader)
+	reader := c.readers.Get().(*bufio.Reader)
+	defer c.readers.Put(reader)
 	reader.Reset(limited)
 	response, err := readResponse(reader)
 	if limited.N == 0 {

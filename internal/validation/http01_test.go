@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -204,6 +205,30 @@ func TestHTTPTimeout(t *testing.T) {
 	port := serveConnections(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
 	_, problem := newFixture(t, Config{HTTPPort: port, ResponseTimeout: time.Second}).validate(acme.ChallengeHTTP01, "127.0.0.1")
 	checkProblem(t, problem, acme.Connection, "timeout")
+}
+
+func TestOnlyALastHTTPAttemptAsksTheSiteToClose(t *testing.T) {
+	for retryPeriod, expected := range map[time.Duration]string{DefaultRetryPeriod: "[false true]", minStepTimeout: "[true]"} {
+		simulate(t, func(t *testing.T) {
+			closeRequests := make(chan bool, 10)
+			n := &simulatedNetwork{getResponse: func(_ netip.AddrPort, request *http.Request) string {
+				closeRequests <- request.Close
+				if request.Close {
+					return formatResponse(http.StatusOK, testKeyAuthorization)
+				}
+				return "HTTP/1.1 200 OK\r\n\r\n" + testKeyAuthorization // The connection stays open.
+			}}
+			problem, _ := n.start(t, Config{RetryPeriod: retryPeriod}).runCheck(n, methodHTTP, "a.test")
+			checkProblem(t, problem, "", "")
+			var actual []bool
+			for len(closeRequests) > 0 {
+				actual = append(actual, <-closeRequests)
+			}
+			if fmt.Sprint(actual) != expected {
+				t.Errorf("retry period %s: the requests have Connection: close %v, expected %s", retryPeriod, actual, expected)
+			}
+		})
+	}
 }
 
 // Without Accept-Encoding a server may choose any coding (RFC 9110, Section 12.5.3).
