@@ -16,7 +16,7 @@ type Validation struct {
 	HTTP01Port     int            `toml:"http01_port" comment:"Port of http-01 validation. A public CA must use 80."`
 	TLSPort        int            `toml:"tls_port" comment:"Port of tls-alpn-01 validation and of redirects to HTTPS. A public CA must use 443."`
 	AllowedRanges  []netip.Prefix `toml:"allowed_ranges" comment:"Loopback, private or other reserved address ranges that validation may connect to. Empty for a public CA."`
-	MaxConcurrent  int            `toml:"max_concurrent" comment:"Validations that one node performs at once. Each holds a file descriptor."`
+	MaxConcurrent  int            `toml:"max_concurrent" comment:"Validations that one node performs at once. Each may need a file descriptor."`
 	PauseAfterDays int            `toml:"pause_after_days" comment:"A name is paused for an account once its validation has failed on this many days without a success. 0 pauses none."`
 	RequireIPv6    *bool          `toml:"require_ipv6,omitempty" comment:"Whether frontends and perspectives have IPv6, so that a missing route is their own failure. The default is true for a public CA."`
 }

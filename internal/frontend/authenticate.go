@@ -95,7 +95,6 @@ func (a *authenticator) authenticate(c *requestContext, message *jws.Message, ta
 		c.ctx.Work.Client.Account = call.IdentifyAccount(c.account.ID)
 	}
 	c.payload = message.Payload
-	c.ctx.IsPoll = len(c.payload) == 0
 	return nil
 }
 

@@ -86,7 +86,7 @@ func (h *orderHandler) serveChallenge(c *requestContext) error {
 		if err != nil {
 			return err
 		}
-		current, err = h.authorizations.Respond(&c.ctx, c.account, id, current, attempt)
+		current, err = h.authorizations.Respond(&c.ctx, c.account, id, current, attempt, skipsValidationWait(c.UserAgent, current.IdentifierCount))
 		if err != nil {
 			return err
 		}
@@ -96,6 +96,16 @@ func (h *orderHandler) serveChallenge(c *requestContext) error {
 	c.response.Links = append(c.response.Links, formatLink(h.urls.formatAuthorization(id), "up"))
 	return c.writeEncoded(http.StatusOK, object.AppendJSON(c.response.BorrowBuffer()))
 }
+
+// skipsValidationWait reports whether the response to a challenge precedes its result. certbot and acmez (Caddy) respond to all challenges
+// of an order in turn, and then poll each whatever its status, so delayed responses would make their validations sequential. For few names,
+// that costs less than storing the starts (journal/order-waits.md).
+func skipsValidationWait(userAgent string, identifierCount int) bool {
+	const minIdentifierCount = 3
+	return identifierCount >= minIdentifierCount && (isCertbot(userAgent) || strings.Contains(userAgent, "acmez"))
+}
+
+func isCertbot(userAgent string) bool { return strings.HasPrefix(userAgent, "CertbotACMEClient") }
 
 // parseAttempt returns the method that a challenge response selects: its type and, for dns-persist-01, its
 // ancestorDomain (draft-ietf-acme-dns-persist-04, Sections 4 and 6.2).

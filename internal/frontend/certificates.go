@@ -143,7 +143,7 @@ func (c *requestContext) writeCertificate(certificate *certificates.Certificate)
 		return err
 	}
 	// certbot and Apache reject a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
-	if !withProperties && (strings.HasPrefix(c.UserAgent, "CertbotACMEClient") || strings.Contains(c.UserAgent, " mod_md/")) {
+	if !withProperties && (isCertbot(c.UserAgent) || strings.Contains(c.UserAgent, " mod_md/")) {
 		r.Body = append(r.Body, certificate.Issuer.Certificate...)
 	}
 	return nil

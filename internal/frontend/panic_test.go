@@ -32,19 +32,20 @@ func (panickingValidator) Validate(_ context.Context, request validation.Request
 
 // testAccount sends signed requests to a frontend whose shard is newStatelessShard.
 type testAccount struct {
-	frontend *Frontend
-	client   *acmeclient.Client
-	account  *acmeclient.Account
-	address  netip.Addr
+	frontend  *Frontend
+	client    *acmeclient.Client
+	account   *acmeclient.Account
+	address   netip.Addr
+	userAgent string
 }
 
-func newTestAccount(t testing.TB) *testAccount {
+func newTestAccount(t testing.TB, changes ...func(*Config)) *testAccount {
 	key := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	frontend := newTestFrontend(t, newStatelessShard(testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))))
+	frontend := newTestFrontend(t, newStatelessShard(testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))), changes...)
 	account := testutil.Must(acmeclient.NewAccount(key))
 	account.URL = frontend.urls.formatAccount(pathAccount, shardapi.AccountID{})
 	client := &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}}
-	return &testAccount{frontend, client, account, netip.IPv6Loopback()}
+	return &testAccount{frontend, client, account, netip.IPv6Loopback(), ""}
 }
 
 func (a *testAccount) post(t testing.TB, path, payload string) *httpsserver.Response {
@@ -52,7 +53,7 @@ func (a *testAccount) post(t testing.TB, path, payload string) *httpsserver.Resp
 	testutil.RequireNoError(t, err)
 	var response httpsserver.Response
 	a.frontend.Serve(&httpsserver.Request{
-		Method: request.Method, Path: path, ContentType: acme.MediaTypeJOSE, Body: request.Body, Address: a.address,
+		Method: request.Method, Path: path, ContentType: acme.MediaTypeJOSE, Body: request.Body, Address: a.address, UserAgent: a.userAgent,
 	}, &response)
 	return &response
 }

@@ -116,7 +116,8 @@ func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16, changes 
 		Recorder: testutil.Must(audit.NewRecorder(audit.RecorderConfig{SpoolDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.DiscardHandler)})),
 		Number:   number, WaitForCPU: runtime.Gosched,
 		BaseURL:   testBaseURL,
-		Validator: &replaceableValidator{acceptingValidator{}}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
+		Validator: &replaceableValidator{acceptingValidator{}}, MaxJobCount: 16, MaxSocketCount: 64,
+		Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}
 	for _, change := range changes {
 		change(&config)

@@ -106,6 +106,7 @@ func reportReadError(replica *raftgroup.Replica, err error) error {
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.accounts.register(mux)
 	s.registerLimitHandlers(mux)
+	s.registerCheckHandlers(mux)
 	s.audit.register(mux)
 	createOrder := newHandler(s, s.prepareOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
@@ -118,6 +119,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.RecordValidation,
 		withOrder(s, func(request *shardapi.ValidationRequest) shardapi.OrderID { return request.ID.Order }, s.proposeValidation),
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
+			s.leader.releaseCheckWaiters(request.ID.Order)
 			return s.readAuthorization(&request.ID)
 		}))
 	shardapi.FinalizeOrder.HandleWithTimeout(mux, s.handleFinalization)

@@ -131,6 +131,7 @@ func (s *Shard) respondToFinalization(request *shardapi.FinalizeRequest, reply f
 	if s.leader.handleBacklogGrowth(); s.leader == nil {
 		return errors.New("reading the backlog failed") // The replica has halted.
 	}
+	defer s.leader.releaseCheckWaiters(request.Issuance.Order)
 	return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
 }
 

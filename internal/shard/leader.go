@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +36,7 @@ type leader struct {
 
 	waiters         []waiter
 	checkingWaiters bool // a call of releaseWaiters is scheduled
+	checkWaiters    checkWaiters
 }
 
 // waiter is a reply that is delayed until an entry is certified.
@@ -47,6 +50,7 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.GetTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.claimGroups = make(map[shardapi.Thumbprint]*claimGroup)
+	l.checkWaiters.byOrder = make(map[shardapi.OrderID][]*checkWaiter)
 	l.copier = newRestrictionCopier(l)
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.copier.resume)
@@ -63,6 +67,9 @@ func (l *leader) stop() {
 	l.isBacklogStalled.Store(false)
 	for _, delayed := range l.waiters {
 		delayed.reply(nil, rpc.NotLeaderError{})
+	}
+	for _, order := range slices.SortedFunc(maps.Keys(l.checkWaiters.byOrder), func(a, b shardapi.OrderID) int { return bytes.Compare(a[:], b[:]) }) {
+		l.checkWaiters.release(order, rpc.NotLeaderError{})
 	}
 }
 

@@ -71,6 +71,7 @@ func (c *check) run(slots *semaphore.Weighted) (_ []byte, problem *acme.Problem)
 	if problem != nil && !c.attempt.isDefinite() {
 		problem = c.retry(problem)
 	}
+	c.releaseSocketSlot()
 	if problem == nil {
 		problem = c.requireQuorum()
 	}

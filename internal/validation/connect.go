@@ -36,6 +36,20 @@ var (
 	localErrors = []error{errNoLocalPort, socketloop.ErrNoRoute, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EPERM}
 )
 
+// SocketSlot is the permission to have a connection to a site. A check releases it while it waits for a retry or for the perspectives.
+type SocketSlot interface {
+	// Acquire reports whether the slot is acquired, which it may have been already.
+	Acquire() bool
+	// Release has no effect unless the slot is acquired.
+	Release()
+}
+
+func (c *check) releaseSocketSlot() {
+	if c.challenge.Socket != nil {
+		c.challenge.Socket.Release()
+	}
+}
+
 // subscriberConn is a connection whose I/O ends at a timeout or when the context of its check ends.
 type subscriberConn struct {
 	net.Conn
@@ -63,6 +77,10 @@ func (c *subscriberConn) Close() error {
 // that findAddresses checked, so a changed DNS answer cannot bypass the filter.
 func (c *check) connect(host string, port int) (*subscriberConn, *acme.Problem) {
 	addresses, problem := c.findAddresses(host)
+	if len(addresses) > 0 && c.challenge.Socket != nil && !c.challenge.Socket.Acquire() {
+		c.attempt.localFailure = newLocalFailure("too many connections to sites are open")
+		return nil, c.attempt.localFailure
+	}
 	for index, address := range addresses {
 		target := netip.AddrPortFrom(address, uint16(port))
 		conn, err := c.dialAddress(target, index < len(addresses)-1)

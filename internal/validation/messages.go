@@ -27,6 +27,8 @@ type Request struct {
 	AcceptDigest bool
 	// LastFailure, if not nil, receives the problem of each attempt after which the validation continues.
 	LastFailure *atomic.Pointer[acme.Problem] `msg:"-"`
+	// Socket, if not nil, is acquired for the connections to the site.
+	Socket SocketSlot `msg:"-"`
 }
 
 // ChallengeRequest asks a perspective for a validation.

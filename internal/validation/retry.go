@@ -62,6 +62,9 @@ func (c *check) retry(problem *acme.Problem) *acme.Problem {
 		if lastDelay := time.Until(c.deadline) - lastAttemptTimeout; delay > lastDelay-lastAttemptTimeout { // A slow failure would delay the last attempt.
 			delay = lastDelay
 		}
+		if delay > 0 {
+			c.releaseSocketSlot()
+		}
 		if timeutil.Sleep(ctx, delay) != nil || ctx.Err() != nil {
 			return newLocalFailure("the check was interrupted after this failure: %s", reported.Detail)
 		}

@@ -570,6 +570,41 @@ func TestRetryReportsItsStateAndRecordsOnlyTheLastAttempt(t *testing.T) {
 	})
 }
 
+// timedSlot measures for how long it is acquired.
+type timedSlot struct {
+	startTime time.Time
+	total     time.Duration
+	count     int
+}
+
+func (s *timedSlot) Acquire() bool {
+	if s.startTime.IsZero() {
+		s.startTime = time.Now()
+		s.count++
+	}
+	return true
+}
+
+func (s *timedSlot) Release() {
+	if !s.startTime.IsZero() {
+		s.total += time.Since(s.startTime)
+		s.startTime = time.Time{}
+	}
+}
+
+func TestWaitForALookupOrARetryTakesNoSocketSlot(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := &simulatedNetwork{faults: partialFaults["unreachable host"].during(-forever, forever)}
+		slot, request := new(timedSlot), newRequest(acme.ChallengeHTTP01, "a.test")
+		request.Socket = slot
+		_, problem := n.start(t, Config{}).Validate(t.Context(), request)
+		checkProblem(t, problem, acme.Connection, "no route to host")
+		if slot.count < 2 || slot.total > time.Duration(slot.count)*roundTripTime || !slot.startTime.IsZero() {
+			t.Errorf("the slot is %+v, expected it to be acquired for one round trip in each attempt", slot)
+		}
+	})
+}
+
 func TestCloseAndCancellationEndARetry(t *testing.T) {
 	for _, closes := range []bool{true, false} {
 		simulate(t, func(t *testing.T) {

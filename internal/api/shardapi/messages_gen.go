@@ -572,8 +572,8 @@ func (z *AuthorizationID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AuthorizationReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Order == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -594,6 +594,7 @@ func (z *AuthorizationReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendInt(o, z.IdentifierCount)
 	return
 }
 
@@ -649,6 +650,14 @@ func (z *AuthorizationReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IdentifierCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdentifierCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -669,7 +678,89 @@ func (z *AuthorizationReply) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
-	s += z.Identifier.Msgsize() + z.Validation.Msgsize() + msgp.Int64Size
+	s += z.Identifier.Msgsize() + z.Validation.Msgsize() + msgp.Int64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AwaitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ID.Order)[:])
+	o = msgp.AppendUint8(o, z.ID.Index)
+	o = msgp.AppendUint16(o, z.WaitMilliseconds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AwaitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.ID.Order)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ID", "Order")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.ID.Index, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitMilliseconds, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitMilliseconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AwaitRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.Uint16Size
 	return
 }
 

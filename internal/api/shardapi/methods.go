@@ -8,10 +8,10 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-//msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest LeaderTime
+//msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest LeaderTime AwaitRequest
 //msgp:vartuple SerialRequest IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
 
-// MaxWait is the longest time for which a shard delays a reply until the order is certified.
+// MaxWait is the longest time for which a shard delays a reply until the order is certified, or a check has its result.
 const MaxWait = 2 * time.Second
 
 // SerialRequest names a certified entry.
@@ -52,6 +52,12 @@ type OrderRequest struct {
 	WithIssuance bool
 }
 
+// AwaitRequest reads an authorization.
+type AwaitRequest struct {
+	ID               AuthorizationID
+	WaitMilliseconds uint16
+}
+
 // OrderReply contains the state of an order, or nil if it does not exist.
 type OrderReply struct {
 	State    *OrderState
@@ -79,6 +85,8 @@ type AuthorizationReply struct {
 	Identifier acme.Identifier
 	Validation Validation
 	Time       int64 // as OrderState.Time
+	// IdentifierCount is that of the order.
+	IdentifierCount int
 }
 
 // GetTime returns the time from which the status of the authorization derives.
@@ -161,6 +169,10 @@ var (
 	GetOrder         = rpc.NewMethod[OrderRequest, OrderReply](411, "shard.GetOrder", rpc.RoleFrontend)
 	GetAuthorization = rpc.NewMethod[AuthorizationID, AuthorizationReply](412, "shard.GetAuthorization", rpc.RoleFrontend)
 	RecordValidation = rpc.NewMethod[ValidationRequest, AuthorizationReply](413, "shard.RecordValidation", rpc.RoleFrontend)
+	// AwaitValidation is GetAuthorization, and AwaitChecks is GetOrder. While the authorization is in ValidationStarted, or the order
+	// HasRunningCheck, they delay the reply until the order changes, for up to WaitMilliseconds.
+	AwaitValidation = rpc.NewMethod[AwaitRequest, AuthorizationReply](490, "shard.AwaitValidation", rpc.RoleFrontend)
+	AwaitChecks     = rpc.NewMethod[OrderRequest, OrderReply](491, "shard.AwaitChecks", rpc.RoleFrontend)
 	// FinalizeOrder returns rpc.ErrOverloaded while the backlog of uncertified entries is full.
 	FinalizeOrder    = rpc.NewMethod[FinalizeRequest, OrderReply](414, "shard.FinalizeOrder", rpc.RoleFrontend)
 	FindIssuance     = rpc.NewMethod[SerialRequest, IssuanceReply](425, "shard.FindIssuance", rpc.RoleFrontend)

@@ -3,6 +3,7 @@ package shardapi
 import (
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -195,6 +196,12 @@ func (s *OrderState) GetCAIndex() int { return GetCAIndex(s.Finalization.Positio
 
 // CurrentStatus returns the status that the shard has committed, which never goes back.
 func (s *OrderState) CurrentStatus() acme.Status { return s.Status(s.GetTime()) }
+
+// HasRunningCheck reports whether the order is not invalid, and one of its validations or its CAA check has started and has no result.
+func (s *OrderState) HasRunningCheck() bool {
+	isStarted := func(v Validation) bool { return v.Stage == ValidationStarted }
+	return (s.Finalization.Stage == FinalizationStarted || slices.ContainsFunc(s.Validations, isStarted)) && s.CurrentStatus() != acme.StatusInvalid
+}
 
 // GetTime returns the time from which the statuses of the order and its validations derive.
 func (s *OrderState) GetTime() time.Time { return parseShardTime(s.Time) }

@@ -51,10 +51,6 @@ type Context struct {
 
 	// Subject is set by the logic as soon as it is known, for the audit record of a rejection.
 	Subject AuditSubject
-	// IsPoll means that the request only reads a resource.
-	IsPoll bool
-	// HasDeferredJob is set once a job of this request has found no slot.
-	HasDeferredJob bool
 	// HasPassedWindow is set once the window of a shard has admitted the new order of this request.
 	HasPassedWindow bool
 }

@@ -65,12 +65,12 @@ func (a *Authorizations) Deactivate(ctx *call.Context, id shardapi.Authorization
 }
 
 // Respond handles the response to a challenge of the authorization current (RFC 8555, Section 7.5.1). attempt has the type and the
-// ancestor. Only the first response starts a validation; a later one waits for it.
+// ancestor. Only the first response starts a validation; a later one waits for it. With skipsWait, the first one does not.
 func (a *Authorizations) Respond(
-	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation,
+	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation, skipsWait bool,
 ) (_ *shardapi.AuthorizationReply, err error) {
 	if current.Validation.Stage == shardapi.ValidationPending {
-		current, err = a.startValidation(ctx, signer, id, current, attempt)
+		current, err = a.startValidation(ctx, signer, id, current, attempt, skipsWait)
 	} else {
 		current = a.Resume(ctx, signer, id, current)
 	}
@@ -94,15 +94,17 @@ func checkSameAncestor(attempt, stored *shardapi.Validation) error {
 	return nil
 }
 
-// startValidation delays the response until the validation is final. An expired authorization stays as it is.
+// startValidation delays the response until the validation is final, or with skipsWait until its start is stored. An expired authorization stays as it is.
 func (a *Authorizations) startValidation(
-	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation,
+	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation, skipsWait bool,
 ) (*shardapi.AuthorizationReply, error) {
 	if current.CurrentStatus() != acme.StatusPending {
 		return current, nil
 	}
 	ctx.Subject.Identifiers = []acme.Identifier{current.Identifier}
-	return a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, attempt).start(a.jobs, ctx)()
+	started := a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, attempt)
+	started.skipsWait = skipsWait
+	return started.start(a.jobs, ctx)()
 }
 
 // Resume delays a poll until a started validation is final. The frontend that started
@@ -110,8 +112,10 @@ func (a *Authorizations) startValidation(
 func (a *Authorizations) Resume(ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
 	for IsValidationRunning(current.Order, &current.Validation, current.GetTime()) {
 		next, err := a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, current.Validation).start(a.jobs, ctx)()
-		if errors.Is(err, errJobRunning) {
-			next, err = a.readAuthorization(id, ctx.GetTimeout())
+		if errors.Is(err, errNoResult) && ctx.GetLongPollTime() > 0 {
+			request := shardapi.AwaitRequest{ID: id, WaitMilliseconds: getWaitMilliseconds(ctx)}
+			next, err = shardapi.AwaitValidation.Call(a.view.GetShard(id.Order.Shard()), &request, ctx.GetTimeout())
+			err = a.cacheReply(id, next, err)
 		}
 		if err != nil { // A poll is never rejected; the next one resumes the validation again.
 			break
@@ -124,22 +128,15 @@ func (a *Authorizations) Resume(ctx *call.Context, signer *accounts.Account, id 
 	return current
 }
 
-// resumeValidations reports whether the order had started validations, and whether all of them ran or are running
-// with long-poll time left, so that the order is worth reading again.
-func (a *Authorizations) resumeValidations(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState) (hasStarted, hasProgressed bool) {
-	var waits []func() (*shardapi.AuthorizationReply, error)
+// resumeValidations reports whether the order has started validations. It does not wait for them.
+func (a *Authorizations) resumeValidations(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState) (hasStarted bool) {
 	for i := range state.Validations {
 		if started := &state.Validations[i]; IsValidationRunning(&state.Order, started, state.GetTime()) {
-			resumed := a.newValidationJob(ctx, signer, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started)
-			waits = append(waits, resumed.start(a.jobs, ctx))
+			a.newValidationJob(ctx, signer, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started).join(a.jobs, ctx.Work.Client)
+			hasStarted = true
 		}
 	}
-	for _, wait := range waits {
-		if _, err := wait(); err != nil && !errors.Is(err, errJobRunning) || ctx.GetLongPollTime() <= 0 {
-			return true, false
-		}
-	}
-	return len(waits) > 0, len(waits) > 0
+	return hasStarted
 }
 
 // IsValidationRunning reports whether v, which belongs to order, has started and has no result at now.
@@ -156,15 +153,16 @@ func (a *Authorizations) GetLastFailure(id shardapi.AuthorizationID) *acme.Probl
 // does not affect a challenge in progress (RFC 8555, Section 7.3.5).
 func (a *Authorizations) newValidationJob(
 	ctx *call.Context, signer *accounts.Account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, started shardapi.Validation,
-) job[shardapi.AuthorizationReply] {
+) *job[shardapi.AuthorizationReply] {
 	type reply = shardapi.AuthorizationReply
 	address := ctx.Address
 	challengeType := started.Type
 	thumbprint := cmp.Or(started.Thumbprint, signer.EncodedThumbprint)
 	startTime := cmp.Or(started.StartTime, uint32(a.view.Now().Unix()))
 	lastFailure := new(atomic.Pointer[acme.Problem])
-	return job[reply]{
+	return &job[reply]{
 		lastFailure: lastFailure,
+		usesSocket:  challengeType == acme.ChallengeHTTP01 || challengeType == acme.ChallengeTLSALPN01,
 		isResumed:   started.Stage == shardapi.ValidationStarted,
 		fail: func(problem *acme.Problem) (*reply, error) {
 			return a.recordValidation(address, id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, SkippedLabelCount: started.SkippedLabelCount}, nil, call.CommitTimeout)
@@ -178,12 +176,12 @@ func (a *Authorizations) newValidationJob(
 		reserve: func(ctx *call.Context) (*quota.Event, error) {
 			return a.reserveValidation(ctx, signer, order, id, identifier)
 		},
-		check: func(ctx context.Context, reservation *quota.Event) (func() (*reply, error), error) {
+		check: func(ctx context.Context, reservation *quota.Event, socket validation.SocketSlot) (func() (*reply, error), error) {
 			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: a.view.Now().Unix()}
 			token := DeriveToken(order, id.Index)
 			evidence, problem := a.validator.Validate(ctx, validation.Request{
 				Identifier: identifier, Type: challengeType, Token: token,
-				KeyAuthorization: token + "." + thumbprint, AccountURL: signer.URL, LastFailure: lastFailure,
+				KeyAuthorization: token + "." + thumbprint, AccountURL: signer.URL, LastFailure: lastFailure, Socket: socket,
 				SkippedLabelCount: started.SkippedLabelCount, RequiredUntil: result.Time + int64(minPersistence.Seconds()),
 				AcceptDigest: len(a.view.Load().Meta.IssuerDomainNames) > 0,
 			})

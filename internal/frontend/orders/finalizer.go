@@ -125,7 +125,7 @@ func (f *finalizer) checkCertificateKey(ctx *call.Context, signer *accounts.Acco
 var notRejected, startSent = new(acme.Problem), new(acme.Problem)
 
 // newFinalizationJob resumes a finalization if origin is nil.
-func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState, publicKeyInfo []byte, origin *finalizeRequest) job[shardapi.OrderReply] {
+func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState, publicKeyInfo []byte, origin *finalizeRequest) *job[shardapi.OrderReply] {
 	type reply = shardapi.OrderReply
 	id := state.Order.ID
 	client := ctx.Work.Client
@@ -170,7 +170,7 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 	for _, identifier := range state.Order.Identifiers {
 		labelCount += strings.Count(identifier.Value, ".") + 1
 	}
-	return job[reply]{
+	return &job[reply]{
 		isResumed: requestTime.IsZero(), fail: fail, lookupCount: labelCount,
 		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
@@ -185,7 +185,7 @@ func (f *finalizer) newFinalizationJob(ctx *call.Context, signer *accounts.Accou
 			return sendStart(timeout - time.Since(callTime))
 		},
 		reserve: func(*call.Context) (*quota.Event, error) { return new(quota.Event), nil }, // The limits apply at the commit.
-		check: func(ctx context.Context, _ *quota.Event) (func() (*reply, error), error) {
+		check: func(ctx context.Context, _ *quota.Event, _ validation.SocketSlot) (func() (*reply, error), error) {
 			issuance, problem := f.checkCAA(ctx, signer.URL, state)
 			problem = validation.LimitPathOutage(problem, f.view.Now().Sub(time.Unix(int64(startTime), 0)))
 			if err := origin.waitForKeyCheck(); err != nil { // It precedes the charges to the rate limits.

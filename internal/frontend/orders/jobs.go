@@ -25,17 +25,17 @@ import (
 )
 
 const (
-	// SlowCheckDelay is the duration of a validation or CAA check after which its start is stored.
+	// SlowCheckDelay is the duration of a CAA check after which its start is stored, and slowValidationDelay that of a validation.
 	// A faster check costs one write instead of two.
-	SlowCheckDelay = 500 * time.Millisecond
-	// resumedReadInterval is how often a long poll reads the stored state, because another frontend may finish the check first.
-	resumedReadInterval = 500 * time.Millisecond
+	SlowCheckDelay, slowValidationDelay = 500 * time.Millisecond, 1500 * time.Millisecond
+	// resumedJobWait is how long a poll waits only for a resumed job. It then waits at the shard, because another frontend may finish the check first.
+	resumedJobWait = 500 * time.Millisecond
 	// A job takes a further slot for each lookupsPerSlot of its lookups, up to 1/maxSlotShareDivisor of all slots.
 	lookupsPerSlot, maxSlotShareDivisor = 16, 16
 )
 
-// errJobRunning reports that a resumed job has no result after resumedReadInterval.
-var errJobRunning = errors.New("the check is in progress")
+// errNoResult reports that a resumed job has no slot, or has no result yet.
+var errNoResult = errors.New("the check has no result yet")
 
 // job is a check of a subscriber's servers whose result a shard stores. It continues after its
 // request has ended, and concurrent requests share it. Reply is the shard's reply.
@@ -43,10 +43,12 @@ type job[Reply any] struct {
 	key jobKey
 	// lookupCount is the number of DNS lookups that check may start at once, if that can be large.
 	lookupCount int
+	// usesSocket means that check connects to a site.
+	usesSocket bool
 	// reserve applies the rate limit of a validation. Its context has only a start time.
 	reserve func(*call.Context) (*quota.Event, error)
 	// check returns the function that stores its result, and reports that result to reservation.
-	check func(ctx context.Context, reservation *quota.Event) (commit func() (*Reply, error), err error)
+	check func(ctx context.Context, reservation *quota.Event, socket validation.SocketSlot) (commit func() (*Reply, error), err error)
 	// fail stores a rejection as the result. It applies if isResumed, since no response to a poll can report one.
 	fail      func(*acme.Problem) (*Reply, error)
 	isResumed bool
@@ -54,8 +56,8 @@ type job[Reply any] struct {
 	markStarted func(timeout time.Duration) (*Reply, error)
 	// lastFailure is where check reports a failed attempt that it repeats. It may be nil.
 	lastFailure *atomic.Pointer[acme.Problem]
-	// startedReply receives the reply of watchCheck's markStarted. It is set by start.
-	startedReply *atomic.Pointer[Reply]
+	// skipsWait means that the start is stored at once, and that the request responds without the result.
+	skipsWait bool
 }
 
 // jobKey names the authorization at index, or the finalization with the key that has keyHash.
@@ -73,6 +75,10 @@ type runningJob struct {
 	reply       any
 	err         error
 	lastFailure *atomic.Pointer[acme.Problem] // that of the job
+	isResumed   bool
+	// startedReply receives the reply of watchCheck's markStarted. started, unless it is nil, is then closed.
+	startedReply atomic.Value
+	started      chan struct{}
 }
 
 // jobSet contains the validations and finalizations in progress, which outlive their requests.
@@ -91,6 +97,7 @@ type jobSet struct {
 	// A job also needs one of these slots once it is resumed or older than validation.SlowCheckAge, or else it ends and waits for
 	// a poll. They are fewer than the slots of all jobs, so sites that hang or are retried leave room for those that respond.
 	slowValidationSlots, slowFinalizationSlots *admission.Slots
+	sockets                                    socketSlots
 }
 
 func newJobSet(ctx context.Context, config *Config) *jobSet {
@@ -104,6 +111,7 @@ func newJobSet(ctx context.Context, config *Config) *jobSet {
 		maxSlotsPerJob:  max(config.MaxJobCount/maxSlotShareDivisor, 1),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
 		slowValidationSlots: admission.NewSlots(slowCount), slowFinalizationSlots: admission.NewSlots(slowCount),
+		sockets: newSocketSlots(config.MaxSocketCount),
 	}
 }
 
@@ -141,104 +149,111 @@ func (s *jobSet) getLastFailure(key jobKey) *acme.Problem {
 	return nil
 }
 
-// join returns the job with key. Unless that is running, it starts it in slotCount of the slots of client, or returns nil.
-func (s *jobSet) join(
-	key jobKey, lastFailure *atomic.Pointer[acme.Problem], slots *admission.Slots, slotCount int, client admission.Client, run func(admission.Slot) (any, error),
-) *runningJob {
-	s.mutex.Lock()
-	if running, found := s.running[key]; found {
-		s.mutex.Unlock()
-		return running
-	}
-	slot, ok := slots.Acquire(client, int64(slotCount))
-	if !ok {
-		s.mutex.Unlock()
-		return nil
-	}
-	running := &runningJob{done: make(chan struct{}), lastFailure: lastFailure}
-	s.running[key] = running
-	s.mutex.Unlock()
-	s.workers.Go(func() {
-		running.err = workerpool.CatchPanic(func() (err error) {
-			running.reply, err = run(slot)
-			return err
-		})
-		s.mutex.Lock()
-		delete(s.running, key)
-		s.mutex.Unlock()
-		close(running.done)
-	})
-	return running
-}
-
-func (j job[Reply]) countSlots(jobs *jobSet) int {
+func (j *job[Reply]) countSlots(jobs *jobSet) int {
 	return min(1+j.lookupCount/lookupsPerSlot, jobs.maxSlotsPerJob)
 }
 
-// start runs the job unless it is running, and returns a function that waits for its result.
-// When the long-poll time of ctx ends first, that function returns the stored state instead. For a resumed job
-// it returns errJobRunning, at the latest after resumedReadInterval.
-func (j job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply, error)) {
+// join returns the running job with the key of j. Unless there is one, it starts j in the slots of client, or returns nil.
+func (j *job[Reply]) join(jobs *jobSet, client admission.Client) (_ *runningJob, isNew bool) {
 	slots := jobs.validationSlots
 	if j.key.isFinalization() {
 		slots = jobs.finalizationSlots
 	}
-	client := ctx.Work.Client
-	j.startedReply = new(atomic.Pointer[Reply]) // It stays nil if the job is that of an earlier request.
-	running := jobs.join(j.key, j.lastFailure, slots, j.countSlots(jobs), client, func(slot admission.Slot) (any, error) { return j.run(jobs, slot, client) })
-	if running == nil {
-		return func() (*Reply, error) { return j.deferToPoll(ctx) }
+	jobs.mutex.Lock()
+	if running, found := jobs.running[j.key]; found {
+		jobs.mutex.Unlock()
+		return running, false
+	}
+	slot, ok := slots.Acquire(client, int64(j.countSlots(jobs)))
+	if !ok {
+		jobs.mutex.Unlock()
+		return nil, false
+	}
+	running := &runningJob{done: make(chan struct{}), lastFailure: j.lastFailure, isResumed: j.isResumed}
+	if j.skipsWait {
+		running.started = make(chan struct{})
+	}
+	jobs.running[j.key] = running
+	jobs.mutex.Unlock()
+	jobs.workers.Go(func() {
+		running.err = workerpool.CatchPanic(func() (err error) {
+			running.reply, err = j.run(jobs, running, slot, client)
+			return err
+		})
+		jobs.mutex.Lock()
+		delete(jobs.running, j.key)
+		jobs.mutex.Unlock()
+		close(running.done)
+	})
+	return running, true
+}
+
+// start runs the job unless it is running, and returns a function that waits for its result.
+// When the long-poll time of ctx ends first, that function returns the stored state instead, or errNoResult for a resumed job.
+// That returns after resumedJobWait unless the validation began at this frontend.
+func (j *job[Reply]) start(jobs *jobSet, ctx *call.Context) (wait func() (*Reply, error)) {
+	running, isNew := j.join(jobs, ctx.Work.Client)
+	switch {
+	case running == nil && j.isResumed:
+		return func() (*Reply, error) { return nil, errNoResult }
+	case running == nil: // A later poll runs the job, so nothing waits in memory.
+		return func() (*Reply, error) { return j.markStarted(ctx.GetTimeout()) }
 	}
 	waitTime := ctx.GetLongPollTime()
-	if j.isResumed {
-		waitTime = min(waitTime, resumedReadInterval)
+	if j.isResumed && (running.isResumed || j.key.isFinalization()) {
+		waitTime = min(waitTime, resumedJobWait)
 	}
 	deadline := time.Now().Add(waitTime)
 	return func() (*Reply, error) {
+		var started <-chan struct{}
+		getStartedReply := func() (reply *Reply) { return nil } // For a later request, that state could be outdated.
+		if isNew {
+			started = running.started
+			getStartedReply = func() (reply *Reply) {
+				reply, _ = running.startedReply.Load().(*Reply)
+				return reply
+			}
+		}
 		timer := time.NewTimer(time.Until(deadline))
 		defer timer.Stop()
 		select {
 		case <-running.done:
+			if errors.Is(running.err, errNoResult) && !j.isResumed {
+				break
+			}
 			reply, _ := running.reply.(*Reply) // nil after a panic
 			return reply, running.err
+		case <-started:
 		case <-timer.C:
-			if j.isResumed {
-				return nil, errJobRunning
-			}
-			if started := j.startedReply.Load(); started != nil { // A second write would add work in proportion to a shard's delay.
-				return started, nil
-			}
-			reply, err := j.markStarted(ctx.GetTimeout())
-			// The time that is left may not cover a failover, and several stock clients give up at a 503.
-			if started := j.startedReply.Load(); started != nil && errors.Is(err, rpc.ErrUnavailable) {
-				return started, nil
-			}
-			return reply, err
 		}
+		if j.isResumed {
+			return nil, errNoResult
+		}
+		if reply := getStartedReply(); reply != nil { // A second write would add work in proportion to a shard's delay.
+			return reply, nil
+		}
+		reply, err := j.markStarted(ctx.GetTimeout())
+		// The time that is left may not cover a failover, and several stock clients give up at a 503.
+		if reply := getStartedReply(); reply != nil && errors.Is(err, rpc.ErrUnavailable) {
+			return reply, nil
+		}
+		return reply, err
 	}
-}
-
-// deferToPoll stores the start of a job that has no slot, so that a later poll runs it and nothing waits in memory.
-// If the start is already stored it returns an error, after which a poll responds with the state that it has read.
-func (j job[Reply]) deferToPoll(ctx *call.Context) (*Reply, error) {
-	if ctx.IsPoll || ctx.HasDeferredJob {
-		return nil, newTooManyJobsProblem()
-	}
-	ctx.HasDeferredJob = true
-	return j.markStarted(ctx.GetTimeout())
 }
 
 func newTooManyJobsProblem() *acme.Problem {
 	return call.NewUnavailable("too many validations or CAA checks of this account or address are in progress")
 }
 
-func (j job[Reply]) run(jobs *jobSet, slot admission.Slot, client admission.Client) (*Reply, error) {
+func (j *job[Reply]) run(jobs *jobSet, running *runningJob, slot admission.Slot, client admission.Client) (*Reply, error) {
 	releaseSlot := sync.OnceFunc(slot.Release)
 	defer releaseSlot()
 	ctx, cancel := context.WithCancel(context.Background()) // The validator has its own timeouts.
 	defer cancel()
-	if j.isResumed && !jobs.acquireSlowSlot(ctx, j.key, j.countSlots(jobs), client) {
-		return nil, newTooManyJobsProblem()
+	socket := &socketSlot{slots: &jobs.sockets, client: client, cancel: cancel}
+	defer socket.Release()
+	if j.isResumed && (j.usesSocket && !socket.acquireSlowSlot() || !jobs.acquireSlowSlot(ctx, j.key, j.countSlots(jobs), client)) {
+		return nil, errNoResult
 	}
 	reservation, err := j.reserve(&call.Context{StartTime: time.Now()})
 	switch problem, _ := errors.AsType[*acme.Problem](err); {
@@ -250,33 +265,48 @@ func (j job[Reply]) run(jobs *jobSet, slot admission.Slot, client admission.Clie
 		return nil, err
 	}
 	defer reservation.Refund()
-	stopTimer := j.watchCheck(ctx, cancel, jobs, client)
+	stopTimer := j.watchCheck(ctx, cancel, jobs, running, client)
 	defer stopTimer()
 	startTime := time.Now()
-	commit, err := j.check(ctx, reservation)
+	commit, err := j.check(ctx, reservation, socket)
 	jobs.reportCheckTime(j.key, time.Since(startTime))
+	isCanceled := ctx.Err() != nil
 	stopTimer()
 	cancel()
+	socket.Release()
 	releaseSlot()
 	switch {
 	case jobs.ctx.Err() != nil: // The shutdown may have failed the check.
 		return nil, call.NewUnavailable("the frontend is shutting down")
-	case err != nil && !j.isResumed: // Several stock clients give up at a 503, so a poll tries again instead.
+	case err == nil:
+		return commit()
+	case isCanceled && (j.isResumed || !j.key.isFinalization() && running.startedReply.Load() != nil):
+		return nil, errNoResult
+	case !j.isResumed: // Several stock clients give up at a 503, so a poll tries again instead.
 		return j.markStarted(call.CommitTimeout)
-	case err != nil:
-		return nil, err
 	}
-	return commit()
+	return nil, err
 }
 
-// watchCheck stores the start of a check that lasts SlowCheckDelay, and cancels one that gets no slow slot at validation.SlowCheckAge.
+// getStartDelay returns the duration of the check after which its start is stored.
+func (j *job[Reply]) getStartDelay() time.Duration {
+	switch {
+	case j.skipsWait:
+		return 0
+	case j.key.isFinalization():
+		return SlowCheckDelay
+	}
+	return slowValidationDelay
+}
+
+// watchCheck stores the start of a check that lasts getStartDelay, and cancels one that gets no slow slot at validation.SlowCheckAge.
 // A resumed job has done both.
-func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, jobs *jobSet, client admission.Client) (stop func() bool) {
-	return time.AfterFunc(SlowCheckDelay, func() {
+func (j *job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, jobs *jobSet, running *runningJob, client admission.Client) (stop func() bool) {
+	return time.AfterFunc(j.getStartDelay(), func() {
 		if j.isResumed {
 			return
 		}
-		time.AfterFunc(validation.SlowCheckAge-SlowCheckDelay, func() {
+		time.AfterFunc(validation.SlowCheckAge-j.getStartDelay(), func() {
 			if ctx.Err() == nil && !jobs.acquireSlowSlot(ctx, j.key, j.countSlots(jobs), client) {
 				cancel()
 			}
@@ -285,7 +315,10 @@ func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, j
 		workerpool.LogPanic(jobs.logger, func() {
 			reply, err := j.markStarted(call.LongPollTimeout)
 			if err == nil {
-				j.startedReply.Store(reply)
+				running.startedReply.Store(reply)
+				if running.started != nil {
+					close(running.started)
+				}
 			} else if findRateLimitProblem(err) != nil {
 				cancel()
 			}

@@ -10,8 +10,8 @@ import (
 
 const (
 	recentOrderCount = 1 << 16
-	// maxRecentIdentifiers bounds the size of one recent order.
-	maxRecentIdentifiers = 8
+	// maxRecentOrderSize bounds the bytes for the names of one recent order. Each takes identifierOverhead more than its text.
+	maxRecentOrderSize, identifierOverhead = 3000, 120
 )
 
 // recentOrder is an immutable and possibly stale copy of an order in progress. It saves the read
@@ -31,7 +31,11 @@ func (r *recentOrders) getSlot(id shardapi.OrderID) *atomic.Pointer[recentOrder]
 }
 
 func (r *recentOrders) put(state *shardapi.OrderState, issuance *shardapi.Issuance) {
-	if len(state.Validations) <= maxRecentIdentifiers {
+	size := 0
+	for _, identifier := range state.Order.Identifiers {
+		size += len(identifier.Value) + identifierOverhead
+	}
+	if size <= maxRecentOrderSize {
 		r.getSlot(state.Order.ID).Store(&recentOrder{state, issuance})
 	}
 }

@@ -63,6 +63,8 @@ type Config struct {
 
 	// MaxJobCount bounds the validations in progress, and separately the finalizations.
 	MaxJobCount int
+	// MaxSocketCount bounds the connections to sites.
+	MaxSocketCount int
 	// FormatOrderURL returns the URL by which a problem refers to an order.
 	FormatOrderURL func(shardapi.OrderID) string
 	// ReportCertificate is called once for an order of client, after its entry was committed.
@@ -112,7 +114,7 @@ func (s *Service) Close() { s.jobs.workers.Close() }
 
 // CheckCapacity returns a problem if the validation or finalization of a new order of client would find no slot.
 func (s *Service) CheckCapacity(client admission.Client) error {
-	if !s.jobs.validationSlots.HasRoom(client) || !s.jobs.finalizationSlots.HasRoom(client) {
+	if !s.jobs.validationSlots.HasRoom(client) || !s.jobs.sockets.all.HasRoom(client) || !s.jobs.finalizationSlots.HasRoom(client) {
 		return newTooManyJobsProblem()
 	}
 	return nil
@@ -183,17 +185,13 @@ func (s *Service) WaitForResult(ctx *call.Context, signer *accounts.Account, sta
 		switch status := state.CurrentStatus(); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
 			reply, err = s.finalizer.newFinalizationJob(ctx, signer, state, state.Finalization.PublicKeyInfo, nil).start(s.jobs, ctx)()
-			if errors.Is(err, errJobRunning) {
-				reply, err = s.Fetch(ctx, shardapi.OrderRequest{ID: state.Order.ID})
+			if errors.Is(err, errNoResult) && ctx.GetLongPollTime() > 0 {
+				reply, err = s.awaitChecks(ctx, state.Order.ID)
 			}
 		case status == acme.StatusProcessing && s.view.WaitForBacklog(ctx, state):
 			reply, err = s.Fetch(ctx, shardapi.OrderRequest{ID: state.Order.ID, WaitMilliseconds: getWaitMilliseconds(ctx)})
-		case status == acme.StatusPending:
-			hasStarted, hasProgressed := s.authorizations.resumeValidations(ctx, signer, state)
-			if !hasProgressed {
-				return state, hasStarted
-			}
-			reply, err = s.Fetch(ctx, shardapi.OrderRequest{ID: state.Order.ID})
+		case status == acme.StatusPending && s.authorizations.resumeValidations(ctx, signer, state):
+			reply, err = s.awaitChecks(ctx, state.Order.ID)
 		default:
 			return state, false
 		}
@@ -202,7 +200,16 @@ func (s *Service) WaitForResult(ctx *call.Context, signer *accounts.Account, sta
 		}
 		state = reply.State
 	}
-	return state, false
+	return state, state.CurrentStatus() == acme.StatusPending && state.HasRunningCheck()
+}
+
+// awaitChecks reads the order id once a check has changed it, or after a part of the long-poll time.
+func (s *Service) awaitChecks(ctx *call.Context, id shardapi.OrderID) (*shardapi.OrderReply, error) {
+	reply, err := shardapi.AwaitChecks.Call(s.view.GetShard(id.Shard()), &shardapi.OrderRequest{ID: id, WaitMilliseconds: getWaitMilliseconds(ctx)}, ctx.GetTimeout())
+	if err == nil && reply.State == nil {
+		err = call.NewNotFound("order")
+	}
+	return reply, err
 }
 
 // getWaitMilliseconds returns how long a shard may delay one reply.

@@ -30,8 +30,8 @@ func (e *Environment) startFrontend() (*Role, error) {
 	if err != nil {
 		return nil, err
 	}
-	connectionCount, jobCount := divideFileDescriptors(e.Config.Cluster.Validation.MaxConcurrent)
-	e.Logger.Info("limits that follow from RLIMIT_NOFILE", "connections", connectionCount, "validations", jobCount)
+	connectionCount, socketCount := divideFileDescriptors(e.Config.Cluster.Validation.MaxConcurrent)
+	e.Logger.Info("limits that follow from RLIMIT_NOFILE", "connections", connectionCount, "validation_sockets", socketCount)
 	listener, err := socketloop.NewListener(e.Listeners.Public, socketloop.ListenerOptions{DelayAcknowledgements: true})
 	if err != nil {
 		return nil, fmt.Errorf("listen.public: %w", err)
@@ -48,7 +48,8 @@ func (e *Environment) startFrontend() (*Role, error) {
 		Validator:            validator,
 		Recorder:             e.Recorder,
 		Clock:                e.Loop,
-		MaxJobCount:          jobCount,
+		MaxJobCount:          e.Config.Cluster.Validation.MaxConcurrent,
+		MaxSocketCount:       socketCount,
 		ReportValidationTime: e.Network.Dialer.ReportExternalWait,
 		WaitForCPU:           e.WaitForCPU,
 		Mux:                  e.Network.Mux, Logger: e.Logger, Registerer: e.Registry,
@@ -136,13 +137,13 @@ func (e *Environment) newFrontendRole(server *frontend.Frontend, public *httpsse
 	}
 }
 
-// divideFileDescriptors returns how many subscriber connections and validations a frontend can
+// divideFileDescriptors returns how many subscriber connections and connections to sites a frontend can
 // have at once, so that neither starves the other or the calls to peers.
-func divideFileDescriptors(maxJobCount int) (connectionCount, jobCount int) {
-	const reservedDivisor, jobDivisor = 16, 4
+func divideFileDescriptors(maxJobCount int) (connectionCount, socketCount int) {
+	const reservedDivisor, socketDivisor = 16, 4
 	fileCount := tuning.CountFileDescriptors()
-	jobCount = min(maxJobCount, fileCount/jobDivisor)
-	return fileCount - fileCount/reservedDivisor - jobCount, jobCount
+	socketCount = min(maxJobCount, fileCount/socketDivisor)
+	return fileCount - fileCount/reservedDivisor - socketCount, socketCount
 }
 
 func (e *Environment) newFrontendSettings(cluster *config.Cluster, nodeKeys *liveconfig.Keys) (frontend.Settings, error) {

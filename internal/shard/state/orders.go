@@ -130,8 +130,8 @@ func (t *OrderTable) DescribeAuthorization(reader writebuffer.Reader, id shardap
 	return &shardapi.AuthorizationReply{
 		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed, SkipsValidationLimit: stored.order.SkipsValidationLimit},
 		Identifier: stored.order.Identifiers[id.Index],
-		Validation: stored.validations[id.Index].Validation,
-		Time:       t.metadata.getOrderTime(&stored.order, t.metadata.getTime()).Unix(),
+		Validation: stored.validations[id.Index].Validation, IdentifierCount: len(stored.order.Identifiers),
+		Time: t.metadata.getOrderTime(&stored.order, t.metadata.getTime()).Unix(),
 	}, nil
 }
 
