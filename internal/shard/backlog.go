@@ -30,6 +30,7 @@ type backlogAge struct {
 	marks []backlogMark
 	// progressTime is when the backlog last shrank.
 	progressTime time.Duration
+	throttle     orderThrottle
 }
 
 // backlogMark says that the entries below finalizedCount were finalized soon after time.
@@ -68,9 +69,10 @@ func (l *leader) updateBacklogMetric() {
 // handleBacklogDecrease is called when the backlog of s has shrunk.
 func (s *submitter) handleBacklogDecrease() {
 	s.updateBacklogMetric()
-	_, certified := s.state.Streams.CountCAEntries(s.caIndex)
+	finalized, certified := s.state.Streams.CountCAEntries(s.caIndex)
 	s.age.marks = slices.DeleteFunc(s.age.marks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
 	s.age.progressTime = s.loop.Monotonic()
+	s.age.throttle.recordCertification(finalized, certified, s.age.progressTime)
 	s.releaseWaiters()
 }
 
@@ -96,13 +98,27 @@ func (l *leader) describeBacklogs() (backlogs []shardapi.Backlog) {
 	return backlogs
 }
 
-// admitOrder rejects an order if the backlog of every active CA is full. Only a frontend knows the order's CA, and rejects it for that one.
-func (l *leader) admitOrder() error {
+// admitOrder rejects an order if the backlog of every active CA is full. A frontend rejects it if that of its own CA is.
+// It also rejects it while the throttle of that CA, which has caIndex, has no credit.
+func (l *leader) admitOrder(caIndex int) error {
+	if !l.getThrottle(caIndex).hasCredit() {
+		if finalized, certified := l.state.Streams.CountCAEntries(caIndex); finalized-certified >= minThrottledBacklog {
+			return l.rejectForBacklog()
+		}
+	}
 	hasRoom := func(s *submitter) bool { return s.getSequencer().Caller != nil && !s.describeBacklog().IsFull }
 	if len(l.submitters) == 0 || slices.ContainsFunc(l.submitters, hasRoom) {
 		return nil
 	}
 	return l.rejectForBacklog()
+}
+
+// getThrottle returns an unused throttle for a CA that this replica does not know.
+func (l *leader) getThrottle(caIndex int) *orderThrottle {
+	if uint(caIndex) >= uint(len(l.submitters)) {
+		return new(orderThrottle)
+	}
+	return &l.submitters[caIndex].age.throttle
 }
 
 func (l *leader) admitFinalization(caIndex int) error {

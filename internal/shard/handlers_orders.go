@@ -63,12 +63,13 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 		if existing, _, err := s.state.Orders.Get(s.replica.BufferedState(), request.Order.ID); err != nil || existing != nil {
 			return subject, reportReadError(s.replica, err) // The request is a repetition, so its command has no effect.
 		}
-		if err := l.admitOrder(); err != nil {
+		if err := l.admitOrder(request.CAIndex); err != nil {
 			return subject, err
 		}
 		if err := l.limitOrder(command, request.Limits); err != nil {
 			return subject, err
 		}
+		l.getThrottle(request.CAIndex).countOrder()
 		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.GetMetadata().Era, s.replica.GetOverrideID(), true
 		return subject, reportReadError(s.replica, s.state.Controls.ConfirmReused(s.replica.BufferedState(), &command.Order))
 	})

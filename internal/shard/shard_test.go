@@ -46,6 +46,7 @@ type fakeSequencer struct {
 	outcomeError      error
 	// positionError, unless it is nil, is the result of GetShardPosition.
 	positionError error
+	maxSpanSize   uint64 // of a reply of AwaitCertified, or 0
 	lostLogNumber uint16
 	epoch         uint16 // of leaves
 	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
@@ -131,6 +132,8 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 			first, end := request.FirstSequence, uint64(len(f.leaves))
 			if first < f.prunedCount {
 				end = f.prunedCount
+			} else if f.maxSpanSize > 0 {
+				end = min(end, first+f.maxSpanSize)
 			}
 			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
 				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:end], IsPruned: first < f.prunedCount,

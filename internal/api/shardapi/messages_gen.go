@@ -1141,8 +1141,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1181,6 +1181,7 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.ClientAddress)
+	o = msgp.AppendInt(o, z.CAIndex)
 	return
 }
 
@@ -1295,6 +1296,14 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CAIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CAIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1330,7 +1339,7 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 	} else {
 		s += z.Predecessor.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.ClientAddress)
+	s += msgp.BytesPrefixSize + len(z.ClientAddress) + msgp.IntSize
 	return
 }
 

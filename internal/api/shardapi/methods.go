@@ -35,6 +35,8 @@ type CreateOrderRequest struct {
 	Predecessor *Predecessor
 	// ClientAddress is that of the request, for the audit trail.
 	ClientAddress []byte `msg:",zerocopy"`
+	// CAIndex is that of the CA that will probably issue the certificate.
+	CAIndex int
 }
 
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.

@@ -74,6 +74,9 @@ func (s *shardWindows) createOrder(ctx *call.Context, request *shardapi.CreateOr
 			return nil, call.NewUnavailable("the shard for these names is overloaded")
 		}
 	}
+	if ca, err := s.view.SelectIssuer(s.view.Load(), request.Order.Identifiers[0]); err == nil {
+		request.CAIndex = ca.Index
+	}
 	startTime := time.Now()
 	reply, err := shardapi.CreateOrder.Call(s.view.GetShard(shard), request, ctx.GetTimeout())
 	result := admission.CallSkipped
