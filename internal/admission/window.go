@@ -110,6 +110,14 @@ func (w *Window) Add() {
 	w.addCall()
 }
 
+// IsCongested reports whether calls wait, or the window has been reduced or has rejected one within windowOverloadTime.
+func (w *Window) IsCongested() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	return w.queue.Len() > 0 || w.isOverloaded(now) || now.Sub(w.reductionTime) < windowOverloadTime
+}
+
 func (w *Window) isOverloaded(now time.Time) bool {
 	return now.Sub(w.rejectionTime) < windowOverloadTime
 }

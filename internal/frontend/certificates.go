@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"math/rand/v2"
 	"mime"
 	"net/http"
@@ -95,7 +96,8 @@ func (h *certificateHandler) writeStandalone(c *requestContext, certificate *cer
 	if err := c.writeCertificate(certificate); err != nil {
 		return err
 	}
-	c.response.Links = append(c.response.Links, formatLink(h.urls.formatOrder(pathLandmark, certificate.Order), "acme-optional-alternate"))
+	url := h.urls.formatOrder(pathLandmark, certificate.Order) + "/" + certificate.Format(c.account.ID)
+	c.response.Links = append(c.response.Links, formatLink(url, "acme-optional-alternate"))
 	return nil
 }
 
@@ -111,11 +113,7 @@ func (h *certificateHandler) serveLandmarkCertificate(c *requestContext) error {
 		c.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
 		return nil
 	}
-	issued, err := h.fetchIssuedEntry(c)
-	if err != nil {
-		return err
-	}
-	certificate, delay, err := h.assembler.BuildLandmarkRelative(&c.ctx, issued)
+	certificate, delay, err := h.buildLandmarkRelative(c)
 	if err != nil {
 		return err
 	}
@@ -124,6 +122,31 @@ func (h *certificateHandler) serveLandmarkCertificate(c *requestContext) error {
 		return nil
 	}
 	return c.writeCertificate(&certificate)
+}
+
+// buildLandmarkRelative reads the order only if the URL has no locator that leads to the result. It spares a congested shard.
+func (h *certificateHandler) buildLandmarkRelative(c *requestContext) (certificates.Certificate, certificates.Delay, error) {
+	var locatorText string
+	c.resource, locatorText, _ = strings.Cut(c.resource, "/")
+	id, ok := shardapi.ParseOrderID(c.resource)
+	isCongested := ok && len(c.payload) == 0 && h.service.IsShardCongested(id.Shard())
+	congestionDelay := certificates.Delay{Seconds: overloadDelaySeconds, JitterSeconds: overloadDelaySeconds}
+	if ok && len(c.payload) == 0 {
+		if locator, ok := certificates.ParseLocator(locatorText, id, c.account.ID); ok {
+			certificate, delay, err := h.assembler.BuildFromLocator(&c.ctx, c.account.ID, &locator, isCongested, congestionDelay)
+			if !errors.Is(err, certificates.ErrLocatorMismatch) {
+				return certificate, delay, err
+			}
+		}
+	}
+	if isCongested {
+		return certificates.Certificate{}, congestionDelay, nil
+	}
+	issued, err := h.fetchIssuedEntry(c)
+	if err != nil {
+		return certificates.Certificate{}, certificates.Delay{}, err
+	}
+	return h.assembler.BuildLandmarkRelative(&c.ctx, issued)
 }
 
 func (c *requestContext) postponeDownload(delaySeconds, jitterSeconds int) {

@@ -22,7 +22,7 @@ const (
 	pathOrder         = "/order"         // /ORDER
 	pathFinalize      = "/finalize"      // /ORDER
 	pathCertificate   = "/cert"          // /ORDER
-	pathLandmark      = "/landmark-cert" // /ORDER
+	pathLandmark      = "/landmark-cert" // /ORDER, or /ORDER/LOCATOR
 	pathAuthorization = "/authz"         // /ORDER/INDEX
 	pathChallenge     = "/challenge"     // /ORDER/INDEX/TYPE
 	pathResume        = "/resume"        // /ACCOUNT/SECRET

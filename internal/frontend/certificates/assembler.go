@@ -21,9 +21,8 @@ var errBadProof = errors.New("reader's proof does not verify")
 
 // IssuedEntry contains the parts of a certificate that do not depend on its form.
 type IssuedEntry struct {
-	Issuer        *cluster.Issuer
-	Order         shardapi.OrderID
-	Serial        mtc.Serial
+	Issuer *cluster.Issuer
+	Locator
 	Entry         []byte
 	PublicKeyInfo []byte
 }
@@ -47,10 +46,11 @@ type Delay struct{ Seconds, JitterSeconds int }
 
 // Assembler builds certificates, and caches the signed subtrees of recent ones. It is safe for concurrent use.
 type Assembler struct {
-	ctx      context.Context
-	view     *cluster.View
-	logger   *slog.Logger
-	subtrees cluster.IssuerMap[subtreeCache]
+	ctx              context.Context
+	view             *cluster.View
+	logger           *slog.Logger
+	subtrees         cluster.IssuerMap[subtreeCache]
+	pendingLandmarks cluster.IssuerMap[pendingLandmarkCache]
 }
 
 // NewAssembler returns an assembler whose loads of subtrees end with ctx.
@@ -61,7 +61,7 @@ func NewAssembler(ctx context.Context, view *cluster.View, logger *slog.Logger) 
 // NewIssuedEntry returns the entry of the valid order of state.
 func (a *Assembler) NewIssuedEntry(state *shardapi.OrderState, issuance *shardapi.Issuance) (*IssuedEntry, error) {
 	ca, err := a.view.FindOrderIssuer(state)
-	return &IssuedEntry{ca, state.Order.ID, state.Serial, issuance.Entry, issuance.PublicKeyInfo}, err
+	return &IssuedEntry{ca, Locator{state.Order.ID, state.Serial, state.Finalization.Position}, issuance.Entry, issuance.PublicKeyInfo}, err
 }
 
 // BuildStandalone returns the standalone certificate of issued, from any reader whose proof verifies.
@@ -106,16 +106,8 @@ func (a *Assembler) BuildLandmarkRelative(ctx *call.Context, issued *IssuedEntry
 			delay = Delay{Seconds: proof.RetryAfterSeconds, JitterSeconds: proof.JitterSeconds}
 			return nil
 		}
-		if err := issued.checkProof(proof.Subtree, proof.SubtreeHash, proof.Proof); err != nil {
-			return err
-		}
-		encoder, err := mtc.NewPEMEncoder(proof.Subtree, nil)
-		if err != nil {
-			return err
-		}
-		properties := mtc.NewLandmarkProperties(issued.Issuer.ID, issued.Serial.LogNumber(), proof.Landmark)
-		certificate = Certificate{IssuedEntry: issued, Properties: properties.MarshalPEM(), encoder: encoder, proof: proof.Proof}
-		return nil
+		certificate, err = issued.newLandmarkRelative(proof)
+		return err
 	})
 	return certificate, delay, err
 }

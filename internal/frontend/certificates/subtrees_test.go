@@ -45,7 +45,7 @@ func TestBatchRecordIsFetchedConcurrentlyWithTheProofAndVerified(t *testing.T) {
 			reply(&readerapi.ProveReply{Subtree: subtree}, nil)
 		})
 		assembler := NewAssembler(t.Context(), cluster.NewView(t.Context(), cluster.Config{Clock: eventloop.SystemClock{}}), slog.New(slog.DiscardHandler))
-		issued := &IssuedEntry{nil, shardapi.NewOrderID(0, time.Now().Add(-age)), mtc.NewSerial(1, 0), entry, testutil.Must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))}
+		issued := &IssuedEntry{nil, Locator{Order: shardapi.NewOrderID(0, time.Now().Add(-age)), Serial: mtc.NewSerial(1, 0)}, entry, testutil.Must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))}
 		download := func(verifier *mtc.Verifier) error {
 			issued := *issued // A prefetch may still read that of the previous download.
 			issued.Issuer = &cluster.Issuer{CA: cluster.CA{ID: caID, Verifier: verifier}, Activation: &cluster.Activation{Context: t.Context()}}

@@ -120,6 +120,12 @@ func (s *Service) CheckCapacity(client admission.Client) error {
 	return nil
 }
 
+// IsShardCongested reports whether new orders wait for shard, or did so recently.
+func (s *Service) IsShardCongested(shard uint16) bool {
+	window, found := s.creator.windows.windows.Load(shard)
+	return found && window.(*shardWindow).IsCongested()
+}
+
 // Create implements newOrder (RFC 8555, Section 7.4).
 func (s *Service) Create(ctx *call.Context, signer *accounts.Account, request *acme.OrderRequest) (*shardapi.OrderReply, error) {
 	ctx.Subject.Identifiers = request.Identifiers
