@@ -179,5 +179,9 @@ func (o *operator) changeRules(ctx context.Context, change *RuleChange) (*RuleCh
 			return nil, err
 		}
 	}
-	return change, o.view.ChangeRules(ctx, change.apply)
+	err := o.view.ChangeRules(ctx, change.apply)
+	if names, keyHashes := (&shardapi.RuleList{Rules: change.Rules}).ListBlocked(); err == nil && !change.IsRemoval && len(names)+len(keyHashes) > 0 {
+		err = o.view.WaitForBlockedOrders(ctx, change.Rules)
+	}
+	return change, err
 }

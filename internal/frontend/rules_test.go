@@ -9,6 +9,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
@@ -148,4 +149,33 @@ func TestFinalizationThatMeetsASuspensionIsProcessing(t *testing.T) {
 	if stage := reply.State.Finalization.Stage; stage != shardapi.FinalizationStarted {
 		t.Errorf("the finalization has the stage %v, expected FinalizationStarted", stage)
 	}
+}
+
+func TestBlockFailsWhileAnEntryThatItBlocksIsOnItsWayToTheSequencer(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	sequencer := &interceptor{Caller: rpc.LocalCaller{Mux: newFakeSequencer(), Role: rpc.RoleShard}}
+	shard := startShard(t, 0, sequencer)
+	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{shard} })
+	sent, resumed := make(chan struct{}), make(chan struct{})
+	sequencer.interceptOnce(sequencerapi.Submit.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		close(sent)
+		<-resumed
+		return forward()
+	})
+	block := func(name string) error {
+		_, err := node.operator.changeRules(t.Context(), &RuleChange{Rules: []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: name}}})
+		return err
+	}
+	owner := node.registerAccount(generateKey())
+	order := node.prepareOrder(owner, "www.bank.test")
+	testutil.RequireNoError(t, node.finalize(owner, order, generateKey()))
+	<-sent
+	if err := block("bank.test"); !strings.Contains(fmt.Sprint(err), "order "+getOrderID(order).String()+" waits for the sequencer") {
+		t.Errorf("the error is %v, expected one that names the order", err)
+	}
+	checkProblem(t, node.postOrder(owner, newOrderRequest("bank.test")), acme.RejectedIdentifier)
+	testutil.RequireNoError(t, block("other.test"))
+	close(resumed)
+	node.waitForOrder(order, acme.StatusValid)
+	testutil.RequireNoError(t, block("bank.test"))
 }

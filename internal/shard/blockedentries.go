@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/shard/state"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -22,6 +25,8 @@ const (
 	minUncheckedAge = shardapi.WithholdTime
 	// maxRuleWait keeps the backlog moving without a frontend, when no rule can change either.
 	maxRuleWait = 3 * time.Second
+	// searchPageEntries bounds the entries that one call of FindBlockedEntry reads.
+	searchPageEntries = 1 << 14
 )
 
 // ruleProbes contains what the probes of frontends have said about the rules.
@@ -81,4 +86,41 @@ func (b entryBlocklist) containsEntry(issuance *shardapi.Issuance) bool {
 	}
 	names, err := entry.SubjectAltNames()
 	return err != nil || b.blocklist.ContainsKey(entry.PublicKeyInfoHash) || b.blocklist.ContainsKey(issuance.AccountKeyHash) || b.blocklist.ContainsAny(names)
+}
+
+func (r *readScheduler) respondWithBlockedEntry(request *shardapi.BlockedEntryRequest, reply func(*shardapi.BlockedEntryReply, error)) error {
+	queueOrderRead(r, func(view *state.State, reader writebuffer.Reader) (*shardapi.BlockedEntryReply, error) {
+		blocklist, _ := profile.NewBlocklist((&shardapi.RuleList{Rules: request.Rules}).ListBlocked()) // As in updateBlocklist, the valid rules apply.
+		return entryBlocklist{blocklist: blocklist}.searchBacklog(reader, view.GetMetadata().Streams, request.Start)
+	}, reply)
+	return nil
+}
+
+// searchBacklog reads the undecided entries of streams from start on, up to a blocked one or the end of a full page.
+func (b entryBlocklist) searchBacklog(reader writebuffer.Reader, streams []state.Stream, start shardapi.Position) (*shardapi.BlockedEntryReply, error) {
+	result := new(shardapi.BlockedEntryReply)
+	for _, stream := range slices.SortedFunc(slices.Values(streams), func(a, b state.Stream) int { return cmp.Compare(a.Epoch, b.Epoch) }) {
+		first := stream.Certified
+		if stream.Epoch == start.Epoch {
+			first = max(first, start.Sequence)
+		}
+		if stream.Epoch < start.Epoch || first >= stream.Next {
+			continue
+		}
+		end := min(stream.Next, first+searchPageEntries)
+		result.Next = &shardapi.Position{Epoch: stream.Epoch, Sequence: first}
+		err := state.ScanIssuances(reader, stream.Epoch, first, end, func(issuance *shardapi.Issuance) bool {
+			if b.containsEntry(issuance) {
+				result.Order = new(issuance.Order)
+				return false
+			}
+			result.Next.Sequence++
+			return true
+		})
+		if err != nil || result.Order != nil || end < stream.Next {
+			return result, err
+		}
+		result.Next = nil // Later entries of this stream are sent under the rules.
+	}
+	return result, nil
 }

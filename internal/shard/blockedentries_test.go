@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
-	"fmt"
 	"testing"
 	"time"
 
@@ -49,18 +48,34 @@ func TestReturningShardWaitsForTheRulesThatItHasMissed(t *testing.T) {
 	f.checkStatus(order, acme.StatusInvalid)
 }
 
-func TestKnownIssueBlockMissesARunOnItsWayToTheSequencer(t *testing.T) {
+func (f *fixture) findBlockedEntry(name string, start shardapi.Position) *shardapi.BlockedEntryReply {
+	return call(f, shardapi.FindBlockedEntry, &shardapi.BlockedEntryRequest{Rules: []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: name}}, Start: start})
+}
+
+func TestBlockedEntryOnItsWayToTheSequencerIsReportedUntilItsOutcome(t *testing.T) {
 	f := newFixture(t)
 	f.linkIdleTime = f.shard.loop.Monotonic() + time.Minute // as for a paused sequencer
 	order, _ := f.finalizeWithRealEntry("bank.test", mtc.Hash{})
+	later, _ := f.finalizeWithRealEntry("later.test", mtc.Hash{})
 	f.environment.Run(time.Second)
 	f.blockName("bank.test")
-	f.environment.Run(3 * time.Minute)
-	var violation error
-	if status := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State.CurrentStatus(); status != acme.StatusInvalid {
-		violation = fmt.Errorf("the order for a blocked name is %s", status)
+	for sequence, expected := range []*shardapi.Order{order, later} {
+		reply := f.findBlockedEntry(expected.Identifiers[0].Value, shardapi.Position{})
+		if reply.Order == nil || *reply.Order != expected.ID || reply.Next.Sequence != uint64(sequence) {
+			t.Errorf("the reply is %+v, expected order %s with sequence number %d", reply, expected.ID, sequence)
+		}
 	}
-	testutil.ExpectFailure(t, violation, "the order for a blocked name is valid")
+	checkEmpty := func(reply *shardapi.BlockedEntryReply) {
+		t.Helper()
+		if *reply != (shardapi.BlockedEntryReply{}) {
+			t.Errorf("the reply is %+v, expected the end of the backlog", reply)
+		}
+	}
+	checkEmpty(f.findBlockedEntry("other.test", shardapi.Position{}))
+	checkEmpty(f.findBlockedEntry("bank.test", shardapi.Position{Sequence: 1}))
+	f.environment.Run(3 * time.Minute)
+	f.checkStatus(order, acme.StatusValid)
+	checkEmpty(f.findBlockedEntry("bank.test", shardapi.Position{}))
 }
 
 func TestBlockAppliesToTheBacklog(t *testing.T) {

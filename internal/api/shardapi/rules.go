@@ -8,7 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-//msgp:vartuple Rule RuleList StoreRulesRequest SuspensionRequest
+//msgp:vartuple Rule RuleList StoreRulesRequest SuspensionRequest BlockedEntryRequest BlockedEntryReply
 
 // Rules are the settings that operators change while the CA runs. Every account shard stores the whole list, so that no shard's outage hides it.
 // The first shard orders the changes, and frontends copy the highest version to the others. Each AccountReply names its shard's version, and a
@@ -75,6 +75,23 @@ const MaxRuleChangeIDCount = 256
 type StoreRulesRequest struct {
 	List               RuleList
 	MaxPreviousVersion uint64
+}
+
+// FindBlockedEntry searches one page of the backlog for an entry that the request's rules block. A shard sends no such entry once it
+// has those rules, but one that it has sent before can be certified until the shard has its outcome.
+var FindBlockedEntry = rpc.NewMethod[BlockedEntryRequest, BlockedEntryReply](444, "shard.FindBlockedEntry", rpc.RoleFrontend)
+
+// BlockedEntryRequest starts the search at the first undecided entry from Start on, in the order of epochs and sequence numbers.
+type BlockedEntryRequest struct {
+	Rules []Rule
+	Start Position
+}
+
+// BlockedEntryReply is empty at the end of the backlog.
+type BlockedEntryReply struct {
+	// Next is where the search continues. If Order is not nil, that is its blocked entry.
+	Next  *Position
+	Order *OrderID
 }
 
 // SuspendAccount sets Account.Suspended. Unlike UpdateAccount it ignores Account.Version, so the subscriber's own updates cannot delay it.

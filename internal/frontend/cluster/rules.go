@@ -21,6 +21,8 @@ import (
 
 const (
 	ruleCheckInterval = 500 * time.Millisecond
+	// blockedEntryInterval is the time between two reads of a blocked entry that has no outcome yet.
+	blockedEntryInterval = 100 * time.Millisecond
 	// RuleTimeout covers a change of leader.
 	RuleTimeout = 10 * time.Second
 )
@@ -121,14 +123,19 @@ func (v *View) CopyRules(shard rpc.Caller, timeout time.Duration) error {
 	return v.AdoptRules(stored)
 }
 
-// copyRulesToAll calls CopyRules for all shards of countRuleShards at once.
+// copyRulesToAll calls CopyRules for all shards of countRuleShards.
 func (v *View) copyRulesToAll() error {
+	return v.callRuleShards(func(shard rpc.Caller) error { return v.CopyRules(shard, RuleTimeout) })
+}
+
+// callRuleShards calls callShard for all shards of countRuleShards at once.
+func (v *View) callRuleShards(callShard func(rpc.Caller) error) error {
 	settings := v.Load()
 	failures := make([]error, v.countRuleShards(settings))
 	var calls sync.WaitGroup
 	for number := range failures {
 		calls.Go(func() {
-			if err := v.CopyRules(settings.Routes[number], RuleTimeout); err != nil {
+			if err := callShard(settings.Routes[number]); err != nil {
 				failures[number] = fmt.Errorf("shard-%d: %w", number+1, err)
 			}
 		})
@@ -169,4 +176,33 @@ func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]
 		return fmt.Errorf("the change is stored, and frontends that reach shard-1 apply it; it will be copied to the shards that did not respond: %w", err)
 	}
 	return timeutil.Sleep(ctx, shardapi.WithholdTime)
+}
+
+// WaitForBlockedOrders returns once no order that rules block can become valid, provided that ChangeRules has added them. An entry that a
+// shard has sent earlier may be in the log, or on its way to a sequencer, so only its outcome shows that.
+func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) error {
+	deadline := time.Now().Add(RuleTimeout)
+	err := v.callRuleShards(func(shard rpc.Caller) error {
+		request := &shardapi.BlockedEntryRequest{Rules: rules}
+		for ctx.Err() == nil {
+			reply, err := shardapi.FindBlockedEntry.Call(shard, request, RuleTimeout)
+			if err != nil || reply.Next == nil {
+				return err
+			}
+			request.Start = *reply.Next
+			if reply.Order == nil {
+				continue
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("order %s waits for the sequencer or the mirrors", reply.Order)
+			}
+			_ = timeutil.Sleep(ctx, blockedEntryInterval)
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return fmt.Errorf("the block is stored and applies to later orders, but an order that was finalized before it may still be certified; "+
+			"repeat the command until it succeeds, and then search for certificates to revoke: %w", err)
+	}
+	return nil
 }

@@ -4,4 +4,17 @@
 
 **Cause.** The shard applies blocks when it builds a run. Its caller repeats the same bytes for 5 s, a paused sequencer reads them at any later time, and `block` waits for only 2.2 s.
 
-**Open.** Ending the repetitions when the rules change would fix the second case. The first needs the sequencer to apply the rules, or `block` to wait for the outcome of each run that was sent. `TestKnownIssueBlockMissesARunOnItsWayToTheSequencer` shows it.
+**Fix.** After the rules are stored, `block` searches each shard's backlog for entries that they block, and waits until none is left. An entry leaves the backlog with its outcome, so no order
+becomes valid after a success. After 10 s the command fails, and names the order.
+
+| Option | Result |
+|---|---|
+| Wait for the outcome of the blocked entries | Chosen. It needs no clock, no stored state and no work for ordinary orders, and also covers an entry that is logged but not certified. |
+| End the repetitions when the rules change | It leaves the paused sequencer. |
+| The sequencer rejects runs that were built under earlier rules | `block` would fail in every outage of the sequencer, even without a blocked entry. |
+| A run expires on the sequencer's clock | The sequencer can pause after that check, and a short lease would reject runs under overload. |
+
+**Cost.** During an outage of the sequencer or the mirrors, `block` exits with 1 if the backlog has a blocked entry, even one that was never sent: a new leader cannot know that. Each `block` reads the
+backlogs once, in pages of 16,384 entries.
+
+**Tests.** `TestBlockFailsWhileAnEntryThatItBlocksIsOnItsWayToTheSequencer`, `TestBlockedEntryOnItsWayToTheSequencerIsReportedUntilItsOutcome`.

@@ -12,6 +12,6 @@ An independent test (model-labelled) then showed that a shard which was down dur
 that are older than a block's duration wait for up to 3 s until a probe has confirmed the shard's. A shard that no frontend reaches for longer still submits them.
 
 **Costs and limits.** A command now exits with 1 while any shard that takes orders is down, not only one with accounts. While any block exists, a leader parses each entry once more. A run that was sent before the block is
-still logged, even if a paused sequencer reads it much later (`TestKnownIssueBlockMissesARunOnItsWayToTheSequencer`): its timeout counts from that read. The blocklist files and suspensions do not apply to a backlog: the former are only on frontends, and the orders of a suspended account must continue after its resumption.
+still logged, even if a paused sequencer reads it much later, so [`block` waits for its outcome](block-missed-a-sent-run.md). The blocklist files and suspensions do not apply to a backlog: the former are only on frontends, and the orders of a suspended account must continue after its resumption.
 
 **Tests.** `TestBlockAppliesToTheBacklog`, `TestReturningShardWaitsForTheRulesThatItHasMissed`, `TestShardWithoutAccountsStoresTheRules`.
