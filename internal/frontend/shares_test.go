@@ -157,7 +157,7 @@ func startAfterRetirement(t *testing.T, issuedCount uint64) *Frontend {
 	return first.startFrontendWithCAs(CA{ID: firstCAID, IsRetired: true}, newCAWithEntries(secondCAID, first.view.Load().CAs[0].Readers, issuedCount))
 }
 
-func TestKnownIssueActivationMovesAnImplicitShare(t *testing.T) {
+func TestActivationMovesNoImplicitShare(t *testing.T) {
 	node, _ := startNodes(t, 1, addFurtherCAs)
 	readers := node.view.Load().CAs[0].Readers
 	retired, issuing := CA{ID: firstCAID, IsRetired: true}, newCAWithEntries(secondCAID, readers, 1)
@@ -168,13 +168,11 @@ func TestKnownIssueActivationMovesAnImplicitShare(t *testing.T) {
 	settings.CAs = []CA{retired, newCAWithEntries(reserveCAID, readers, 0), issuing}
 	testutil.RequireNoError(t, running.Reload(settings))
 	restarted := node.startFrontendWithCAs(settings.CAs...)
-	time.Sleep(2 * time.Second) // The frontend asks the first active CA for its size twice a second.
-	var violation error
+	testutil.WaitUntil(t, time.Minute, restarted.CheckShares)
 	expected, runningIDs, restartedIDs := []mtc.TrustAnchorID{secondCAID}, running.ListIssuingCAs(), restarted.ListIssuingCAs()
 	if !slices.Equal(runningIDs, expected) || !slices.Equal(restartedIDs, expected) {
-		violation = fmt.Errorf("the issuing CAs are %v on the running frontend and %v on the restarted one, expected %v", runningIDs, restartedIDs, expected)
+		t.Errorf("the issuing CAs are %v on the running frontend and %v on the restarted one, expected %v", runningIDs, restartedIDs, expected)
 	}
-	testutil.ExpectFailure(t, violation, `the issuing CAs are \[32473\.4\] on the running frontend and \[\] on the restarted one, expected \[32473\.3\]`)
 }
 
 func TestCAThatHasIssuedWithoutSharesKeepsTheNames(t *testing.T) {

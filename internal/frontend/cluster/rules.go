@@ -33,8 +33,8 @@ type ruleSet struct {
 	version atomic.Uint64
 	// fetchMutex lets one of the requests that see a new version fetch it.
 	fetchMutex sync.Mutex
-	// hasImplicitTakeover is set by detectImplicitTakeover.
-	hasImplicitTakeover atomic.Bool
+	// defaultCAIndex is that of the CA that has all names while no rule has shares. detectImplicitTakeover may raise it from 0.
+	defaultCAIndex atomic.Int32
 
 	mutex sync.Mutex // guards the fields below, and serializes the changes of View.snapshot
 	list  shardapi.RuleList

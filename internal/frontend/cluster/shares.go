@@ -20,7 +20,7 @@ import (
 const TotalShare = 100
 
 // assignShares sets the shares of issuers from rules. Those of unknown CAs stay unassigned.
-func assignShares(issuers []Issuer, rules []shardapi.Rule, hasImplicitTakeover bool) {
+func assignShares(issuers []Issuer, rules []shardapi.Rule, defaultIndex int) {
 	hasShares := false
 	for _, rule := range rules {
 		if rule.Kind != shardapi.RuleCAShare {
@@ -31,30 +31,31 @@ func assignShares(issuers []Issuer, rules []shardapi.Rule, hasImplicitTakeover b
 			issuers[index].Share = int(rule.Count)
 		}
 	}
-	index := 0
-	if hasImplicitTakeover {
-		index = max(findFirstActive(issuers), 0)
-	}
-	if !hasShares && len(issuers) > 0 {
-		issuers[index].Share = TotalShare
+	if !hasShares && defaultIndex < len(issuers) {
+		issuers[defaultIndex].Share = TotalShare
 	}
 }
 
-func findFirstActive(issuers []Issuer) int {
-	return slices.IndexFunc(issuers, func(ca Issuer) bool { return ca.IsActive() })
-}
-
-// detectImplicitTakeover lets the first active CA keep the names of a retired first CA if it has issued without any shares,
-// which only an earlier release can have caused.
+// detectImplicitTakeover gives the names of a retired first CA to the first active one that has issued without any shares, which only an
+// earlier release can have caused. A CA that is activated later has no entries, so every frontend finds the same one at any time.
 func (v *View) detectImplicitTakeover(settings *Snapshot) {
-	index := findFirstActive(settings.Issuers)
-	if index <= 0 || settings.Issuers[0].Share < TotalShare || v.rules.hasImplicitTakeover.Load() {
+	if len(settings.Issuers) == 0 || settings.Issuers[0].IsActive() || settings.Issuers[0].Share < TotalShare {
 		return
 	}
-	head, err := sequencerapi.GetHead.Call(&settings.Issuers[index].Routes.Sequencer, &sequencerapi.HeadRequest{}, call.AttemptTimeout)
-	if err == nil && slices.ContainsFunc(head.Logs, func(log sequencerapi.LogHead) bool { return log.Size > 0 }) {
-		v.rules.hasImplicitTakeover.Store(true)
-		_ = v.update(func(*Snapshot, *shardapi.RuleList) {}) // The rules were valid before.
+	for index := range settings.Issuers {
+		ca := &settings.Issuers[index]
+		if !ca.IsActive() {
+			continue
+		}
+		head, err := sequencerapi.GetHead.Call(&ca.Routes.Sequencer, &sequencerapi.HeadRequest{}, call.AttemptTimeout)
+		if err != nil { // This CA may be the one.
+			return
+		}
+		if slices.ContainsFunc(head.Logs, func(log sequencerapi.LogHead) bool { return log.Size > 0 }) {
+			v.rules.defaultCAIndex.Store(int32(index))
+			_ = v.update(func(*Snapshot, *shardapi.RuleList) {}) // The rules were valid before.
+			return
+		}
 	}
 }
 

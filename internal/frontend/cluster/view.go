@@ -164,7 +164,7 @@ func (v *View) update(change func(configured *Snapshot, list *shardapi.RuleList)
 		return err
 	}
 	active.Issuers = slices.Clone(configured.Issuers)
-	assignShares(active.Issuers, list.Rules, rules.hasImplicitTakeover.Load())
+	assignShares(active.Issuers, list.Rules, int(rules.defaultCAIndex.Load()))
 	for index := range active.Issuers {
 		if ca := &active.Issuers[index]; ca.IsActive() {
 			ca.Policy = active.Policy.WithIssuer(ca.ID, ca.CertificateURL, ca.CRLURL)

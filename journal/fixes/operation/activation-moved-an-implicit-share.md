@@ -4,6 +4,9 @@
 
 **Cause.** Frontends remember only that there was a takeover, and select the first active CA again at each reload.
 
-**Open.** The detected CA should be stored as a share rule.
+**Fix.** A frontend selects the first active CA that has entries, and remembers that CA. One that is activated later has none, so a restarted frontend finds the same.
+Storing the result as a share rule was rejected: frontends would write a rule without an operator's command or its audit record, and would need `shard-1` for it.
 
-**Test.** `TestKnownIssueActivationMovesAnImplicitShare`.
+**Cost.** Until `set-shares` is run, a starting frontend needs the sequencer of each active CA up to that one.
+
+**Test.** `TestActivationMovesNoImplicitShare`.
