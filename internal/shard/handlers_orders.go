@@ -56,6 +56,7 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(err
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
 	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, IsMissingEarlierMark: request.IsMissingEarlierMark, ClientAddress: request.ClientAddress}
+	command.ExpiresEarlierEras = true
 	s.proposeTimed(state.CommandCreateOrder, command, done, func(l *leader) (subject shardapi.OrderID, err error) {
 		if err := l.checkTimestamp("order", request.Order.ID.CreatedAt()); err != nil {
 			return subject, err

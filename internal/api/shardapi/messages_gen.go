@@ -1369,8 +1369,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1410,6 +1410,7 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.ClientAddress)
 	o = msgp.AppendInt(o, z.CAIndex)
+	o = msgp.AppendBool(o, z.ExpiresEarlierEras)
 	return
 }
 
@@ -1532,6 +1533,14 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiresEarlierEras, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiresEarlierEras")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1567,7 +1576,7 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 	} else {
 		s += z.Predecessor.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.ClientAddress) + msgp.IntSize
+	s += msgp.BytesPrefixSize + len(z.ClientAddress) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

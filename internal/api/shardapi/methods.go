@@ -37,6 +37,9 @@ type CreateOrderRequest struct {
 	ClientAddress []byte `msg:",zerocopy"`
 	// CAIndex is that of the CA that will probably issue the certificate.
 	CAIndex int
+	// ExpiresEarlierEras is set by the leader: a replacement of Replaced from an earlier era then counts as expired. The commands of earlier
+	// releases judge it at their own time.
+	ExpiresEarlierEras bool
 }
 
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.

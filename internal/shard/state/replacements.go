@@ -22,7 +22,13 @@ func (r *RenewalIndex) isReplaceable(reader writebuffer.Reader, now time.Time, r
 		return err == nil, err
 	}
 	current, err := r.orders.GetState(reader, previous)
-	return current != nil && err == nil && current.Status(r.metadata.getOrderTime(&current.Order, now)) == acme.StatusInvalid, err
+	if current == nil || err != nil {
+		return false, err
+	}
+	if request.ExpiresEarlierEras {
+		now = r.metadata.getOrderTime(&current.Order, now)
+	}
+	return current.Status(now) == acme.StatusInvalid, nil
 }
 
 // FindReplacement returns the order that renews the order id, or the zero ID. It reads nothing unless there is one, or id

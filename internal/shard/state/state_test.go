@@ -94,3 +94,27 @@ func TestCommandsOfEarlierReleasesWriteNoAuditRecord(t *testing.T) {
 	}
 	checkTables()
 }
+
+// A replica that replays a command after the upgrade must get the result of those that applied it before.
+func TestOnlyCurrentCommandsExpireAReplacementOfAnEarlierEra(t *testing.T) {
+	for _, isCurrent := range []bool{false, true} {
+		m := &model{T: t, now: time.Unix(1_800_000_000, 0)}
+		for index := range m.replicas {
+			m.replicas[index] = startTestReplica(t, vfs.NewCrashableMem(), nil, 0)
+		}
+		newOrder := func() shardapi.Order {
+			return shardapi.Order{ID: shardapi.NewOrderID(0, m.now), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}}}
+		}
+		replaced, previous, next := newOrder(), newOrder(), newOrder()
+		m.commit(CommandCreateOrder, &shardapi.CreateOrderRequest{Order: replaced})
+		m.commit(CommandCreateOrder, &shardapi.CreateOrderRequest{Order: previous})
+		m.commit(CommandCertified, &CertifiedCommand{SetsTime: true, Era: 1})
+		// The claim is applied after the leader has stamped the next command, so that has the shard's time.
+		m.commit(CommandClaimReplacement, &shardapi.ReplacementClaim{Replaced: replaced.ID, Replacement: previous.ID})
+		next.Era = 1
+		m.commit(CommandCreateOrder, &shardapi.CreateOrderRequest{Order: next, Replaced: &replaced.ID, ExpiresEarlierEras: isCurrent})
+		if isCreated := testutil.Must(m.replicas[0].Orders.GetState(m.replicas[0].buffer, next.ID)) != nil; isCreated != isCurrent {
+			t.Errorf("with ExpiresEarlierEras %t, the order is created: %t", isCurrent, isCreated)
+		}
+	}
+}
