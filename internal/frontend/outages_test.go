@@ -191,13 +191,19 @@ func TestKnownIssueOutagesOfTwoShardsTripleALimit(t *testing.T) {
 	testutil.ExpectFailure(t, violation, "the domain has 3 certificates under a limit of 1")
 }
 
-func TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit(t *testing.T) {
+func TestFrontendThatStartsDuringAnOutageKeepsTheLimitsOfWorkingShards(t *testing.T) {
 	node, _ := startNodes(t, 2, func(settings *Settings) {
 		settings.AccountShardCount, settings.Shards[1] = 1, unavailableCaller{}
 		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
 	})
 	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
 	node.waitForSecondShard(true)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if !node.view.Load().Routes[0].HasResponded() {
+			return errors.New("the first shard has responded to no probe")
+		}
+		return nil
+	})
 	owner := node.registerAccount(generateKey())
 	accountID := testutil.Must(shardapi.ParseAccountReference(owner.URL))
 	identifier := acme.Identifier{Type: acme.IdentifierDNS}
@@ -207,12 +213,7 @@ func TestKnownIssueFrontendThatStartsDuringAnOutageDoublesALimit(t *testing.T) {
 	node.obtain(owner, identifier.Value)
 	node.setSecondShard(node.shards[1])
 	node.waitForSecondShard(false)
-	var violation error
-	if name := node.findName("b", 0); node.postOrder(owner, newOrderRequest(name)) == nil {
-		node.obtain(owner, name)
-		violation = errors.New("the domain has 2 certificates under a limit of 1")
-	}
-	testutil.ExpectFailure(t, violation, "the domain has 2 certificates under a limit of 1")
+	checkProblem(t, node.postOrder(owner, newOrderRequest(node.findName("b", 0))), acme.RateLimited)
 }
 
 func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {

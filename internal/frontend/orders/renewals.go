@@ -92,10 +92,26 @@ func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluste
 		}
 	}
 	addShards(shardapi.PlaceByName(order.Identifiers[0]), func(*routing.Route) bool { return true })
-	if slices.ContainsFunc(settings.Routes, (*routing.Route).MayHaveOrdersPlacedByAccount) {
+	if mayHaveOrdersPlacedByAccount(settings) {
 		addShards(shardapi.PlaceByAccount(order.Account, order.Identifiers[0]), (*routing.Route).MayHaveOrdersPlacedByAccount)
 	}
 	return shards, isAnyDown
+}
+
+// mayHaveOrdersPlacedByAccount reports whether any shard may have orders from before the upgrade to format version 3. All shards were upgraded
+// together, so an account shard, which has received orders from the start, speaks for those that have never responded.
+func mayHaveOrdersPlacedByAccount(settings *cluster.Snapshot) bool {
+	hasAccountShardResponded := false
+	for number, route := range settings.Routes {
+		if !route.HasResponded() {
+			continue
+		}
+		if route.MayHaveOrdersPlacedByAccount() {
+			return true
+		}
+		hasAccountShardResponded = hasAccountShardResponded || number < settings.AccountShardCount
+	}
+	return !hasAccountShardResponded
 }
 
 // replacedCertificate describes the certificate in the "replaces" field of an order. It is zero without that field.

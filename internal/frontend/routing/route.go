@@ -138,6 +138,9 @@ func (r *Route) ListDiversions() [][]uint16 {
 	return nil
 }
 
+// HasResponded reports whether a probe has ever succeeded.
+func (r *Route) HasResponded() bool { return r.lastProbe.Load() != nil }
+
 // MayHaveOrdersPlacedByAccount returns the shard's last AccountReply.HasOrdersPlacedByAccount, or true before the first.
 func (r *Route) MayHaveOrdersPlacedByAccount() bool {
 	reply := r.lastProbe.Load()
