@@ -24,6 +24,8 @@ type EventIndex struct {
 	RevokedRanges  []sequencerapi.RevokedRange
 	RenewalWindows []sequencerapi.RenewalWindow
 	Sets           SetIndex
+	// rangePositions is parallel to RevokedRanges.
+	rangePositions []sequencerapi.EventPosition
 }
 
 // Add adds an event that is later than all others.
@@ -39,6 +41,7 @@ func (x *EventIndex) Add(event *sequencerapi.Event) {
 		x.BlockedKeys = append(x.BlockedKeys, *event)
 	case event.RevokedRange != nil:
 		x.RevokedRanges = append(x.RevokedRanges, *event.RevokedRange)
+		x.rangePositions = append(x.rangePositions, event.Position)
 	case event.RenewalWindow != nil:
 		x.addRenewalWindow(event.RenewalWindow)
 	case event.GetBlock() != nil:
@@ -117,9 +120,13 @@ func (x *EventIndex) VerifyLandmark(log *Log, landmark *sequencerapi.LandmarkRec
 
 // FindRevokedRange returns the first revoked range that contains serial, or nil.
 func (x *EventIndex) FindRevokedRange(serial mtc.Serial) *sequencerapi.RevokedRange {
-	for i, revoked := range x.RevokedRanges {
+	return findRevokedRange(x.RevokedRanges, serial)
+}
+
+func findRevokedRange(ranges []sequencerapi.RevokedRange, serial mtc.Serial) *sequencerapi.RevokedRange {
+	for i, revoked := range ranges {
 		if revoked.Start <= serial && serial < revoked.End {
-			return &x.RevokedRanges[i]
+			return &ranges[i]
 		}
 	}
 	return nil
@@ -153,6 +160,23 @@ func (x *EventIndex) GetRevocationTime(serial mtc.Serial, revokedAt int64) int64
 		return min(revoked.RevokedAt, revokedAt)
 	}
 	return revokedAt
+}
+
+// GetRevocationReason returns the CRLReason of a certificate that the event at position revokes for reason, singly or by a set.
+// An earlier range has revoked it without a reason, which only keyCompromise replaces (Baseline Requirements, Section 7.2.2).
+func (x *EventIndex) GetRevocationReason(serial mtc.Serial, position sequencerapi.EventPosition, reason int) int {
+	earlierCount, _ := slices.BinarySearch(x.rangePositions, position)
+	if reason != sequencerapi.ReasonKeyCompromise && findRevokedRange(x.RevokedRanges[:earlierCount], serial) != nil {
+		return 0
+	}
+	return reason
+}
+
+// ResolveRevocation returns a copy of the single revocation of event, with the result of GetRevocationReason.
+func (x *EventIndex) ResolveRevocation(event *sequencerapi.Event) *sequencerapi.Revocation {
+	resolved := *event.Revocation
+	resolved.Reason = x.GetRevocationReason(resolved.Serial, event.Position, resolved.Reason)
+	return &resolved
 }
 
 // FindRenewalWindow returns the latest renewal window that contains serial and starts before a Unix time, or nil.

@@ -83,12 +83,18 @@ func (x *SetIndex) ListBlocks(setID uint64) iter.Seq[*sequencerapi.SerialBlock] 
 
 // FindRevokedSet returns the first revoked set that contains serial, or nil.
 func (x *SetIndex) FindRevokedSet(serial mtc.Serial) *sequencerapi.RevokedSet {
+	revoked, _ := x.FindRevokedSetWithPosition(serial)
+	return revoked
+}
+
+// FindRevokedSetWithPosition is FindRevokedSet, and also returns the position of the set's event.
+func (x *SetIndex) FindRevokedSetWithPosition(serial mtc.Serial) (*sequencerapi.RevokedSet, sequencerapi.EventPosition) {
 	for _, event := range x.eventsByStart[sequencerapi.GetBlockStart(serial)] {
 		if event.RevokedSet != nil && event.RevokedSet.Serials.Contains(serial) {
-			return event.RevokedSet
+			return event.RevokedSet, event.Position
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 // Applies reports whether window covers serial.

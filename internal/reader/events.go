@@ -42,7 +42,7 @@ func (s *diskStorage) addEvents(next *view, list *sequencerapi.EventList) {
 		next.events.Add(&event)
 		next.lastEvent = &event
 		if event.Revocation != nil {
-			s.revocations.put(event.Revocation)
+			s.revocations.put(next.events.ResolveRevocation(&event))
 		}
 	}
 	lastEvents := slices.Concat(next.head.LastEvents, list.Events[max(0, len(list.Events)-lastEventCount):])

@@ -83,9 +83,9 @@ func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.Seri
 	if single, isRevoked := r.storage.revocations.get(serial); isRevoked {
 		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
 		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil || v.events.Sets.FindRevokedSet(serial) != nil
-	} else if revoked := v.events.Sets.FindRevokedSet(serial); revoked != nil {
+	} else if revoked, position := v.events.Sets.FindRevokedSetWithPosition(serial); revoked != nil {
 		status.Revoked, status.IsRevokedByOperator = true, true
-		status.Reason, status.RevokedAt = revoked.Reason, v.events.GetRevocationTime(serial, revoked.RevokedAt)
+		status.Reason, status.RevokedAt = v.events.GetRevocationReason(serial, position, revoked.Reason), v.events.GetRevocationTime(serial, revoked.RevokedAt)
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
 		status.Revoked, status.RevokedAt, status.IsRevokedByOperator = true, revoked.RevokedAt, true
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -266,9 +265,9 @@ func TestRevocationInsideARangeKeepsItsTime(t *testing.T) {
 	expectedTime := waitForStatus(cluster, order.Serial, 0).RevokedAt
 
 	cluster.StepClock(time.Hour)
-	status := waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: 4}).NextEvent)
-	if _, entry := waitForCRLEntry(t, cluster, order); status.RevokedAt != expectedTime || status.Reason != 4 || entry.RevocationTime.Unix() != expectedTime {
-		t.Errorf("the status is %+v and the CRL has the time %d, expected reason 4 and the range's time %d", status, entry.RevocationTime.Unix(), expectedTime)
+	status := waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: sequencerapi.ReasonKeyCompromise}).NextEvent)
+	if _, entry := waitForCRLEntry(t, cluster, order); status.RevokedAt != expectedTime || status.Reason != sequencerapi.ReasonKeyCompromise || entry.RevocationTime.Unix() != expectedTime {
+		t.Errorf("the status is %+v and the CRL has the time %d, expected keyCompromise and the range's time %d", status, entry.RevocationTime.Unix(), expectedTime)
 	}
 }
 
@@ -310,21 +309,25 @@ func TestCRLHasAnEntryForEachCertificateInARevokedRange(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRevocationChangesTheReasonOfARangeMember(t *testing.T) {
+func TestOnlyKeyCompromiseChangesTheReasonOfARangeMember(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
-	order := shard.Issue(1)[0]
-	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: order.Serial, End: order.Serial + 1}))
-	earlierCRL, earlier := waitForCRLEntry(t, cluster, order)
-	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: reasonSuperseded, RequestID: 1})
-	var violation error
-	cluster.WaitUntil("the CRL is replaced", func() bool {
-		crl, entry := fetchCRL(t, cluster, order)
-		if entry != nil && entry.ReasonCode != earlier.ReasonCode {
-			violation = fmt.Errorf("the reason has changed from %d to %d", earlier.ReasonCode, entry.ReasonCode)
-		}
-		return violation != nil || entry != nil && crl.ThisUpdate.Sub(earlierCRL.ThisUpdate) > time.Minute
+	orders := shard.Issue(5)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial, Reason: reasonSuperseded})
+	revokeAsSet(cluster, orders[1])
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: orders[0].Serial, End: orders[4].Serial + 1}))
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[2].Serial, Reason: reasonSuperseded})
+	revokeAsSet(cluster, orders[3])
+	nextEvent := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[4].Serial, Reason: sequencerapi.ReasonKeyCompromise}).NextEvent
+	cluster.WaitUntil("the CRLs have the last revocation", func() bool {
+		_, entry := fetchCRL(t, cluster, orders[4])
+		return entry != nil && entry.ReasonCode == sequencerapi.ReasonKeyCompromise
 	})
-	testutil.ExpectFailure(t, violation, "the reason has changed from 0 to 4")
+	for index, expected := range []int{reasonSuperseded, reasonSuperseded, 0, 0, sequencerapi.ReasonKeyCompromise} {
+		_, entry := waitForCRLEntry(t, cluster, orders[index])
+		if status := waitForStatus(cluster, orders[index].Serial, nextEvent); entry.ReasonCode != expected || status.Reason != expected {
+			t.Errorf("order %d has the reason %d in the CRL and %d in its status, expected %d", index, entry.ReasonCode, status.Reason, expected)
+		}
+	}
 }
 
 func TestOrderFailsIfARangeOrSetRevokesItsUncertifiedEntry(t *testing.T) {

@@ -76,7 +76,8 @@ func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 	}
 	p.StartTask(&p.task, "issue CRLs", func(finish func(error)) {
 		p.commitScope(minNumber, finish, func(record state.CRLRecord, scope state.RevocationScope) {
-			add := func(revocation *sequencerapi.Revocation) {
+			add := func(event *sequencerapi.Event) {
+				revocation := p.State.GetEvents().ResolveRevocation(event)
 				p.addEntry(revocation, p.State.GetEvents().GetRevocationTime(revocation.Serial, revocation.RevokedAt))
 			}
 			p.visitRevocations(p.nextEvent, scope.NextEvent, add, finish, func() {
@@ -129,7 +130,7 @@ func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange
 			extensions = append(extensions, marshalRevokedRanges(merged, sets[partition].omitsRanges || len(sets[partition].rangeSets) > 0))
 		}
 		entries[partition] = compactCRLEntries(entries[partition], expired)
-		crls[partition], err = createCRL(p.Certificate, p.Key, record, sets[partition].mergeEntries(entries[partition], events.GetRevocationTime), extensions)
+		crls[partition], err = createCRL(p.Certificate, p.Key, record, sets[partition].mergeEntries(entries[partition], events), extensions)
 		if err != nil {
 			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)
 		}

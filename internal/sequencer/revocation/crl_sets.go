@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/state"
 	"heliotrope.example/mtca/mtc"
 )
@@ -18,8 +19,9 @@ const maxSetCRLEntries = 1 << 20
 
 // partitionSets contains the revoked sets of one CRL partition, oldest first, and its members of revoked ranges.
 type partitionSets struct {
-	entrySets, rangeSets []*sequencerapi.RevokedSet
-	rangeEntries         []crlEntry
+	entrySets    []sequencerapi.Event
+	rangeSets    []*sequencerapi.RevokedSet
+	rangeEntries []crlEntry
 	// omitsRanges means that rangeEntries may be missing a certificate.
 	omitsRanges bool
 }
@@ -36,7 +38,7 @@ func assignSets(events []sequencerapi.Event, thisUpdate int64, maxEntryCount int
 		count := revoked.Serials.Count()
 		if isFull = isFull || entryCount+count > maxEntryCount; !isFull {
 			entryCount += count
-			partition.entrySets = append(partition.entrySets, revoked)
+			partition.entrySets = append(partition.entrySets, event)
 		} else {
 			partition.rangeSets = append(partition.rangeSets, revoked)
 		}
@@ -44,20 +46,21 @@ func assignSets(events []sequencerapi.Event, thisUpdate int64, maxEntryCount int
 	return partitions, entryCount
 }
 
-// mergeEntries returns the sorted singles with an entry for each other member of entrySets and rangeEntries. getTime is
-// logstore.EventIndex.GetRevocationTime.
-func (p *partitionSets) mergeEntries(singles []crlEntry, getTime func(mtc.Serial, int64) int64) []crlEntry {
+// mergeEntries returns the sorted singles with an entry for each other member of entrySets and rangeEntries.
+func (p *partitionSets) mergeEntries(singles []crlEntry, events *logstore.EventIndex) []crlEntry {
 	if len(p.entrySets)+len(p.rangeEntries) == 0 {
 		return singles
 	}
 	entries := slices.Clone(singles)
-	for _, revoked := range p.entrySets {
+	for _, event := range p.entrySets {
+		revoked := event.RevokedSet
 		for serial := range revoked.Serials.All() {
-			entries = append(entries, crlEntry{serial, getTime(serial, revoked.RevokedAt), revoked.NotAfter, revoked.Reason})
+			reason := events.GetRevocationReason(serial, event.Position, revoked.Reason)
+			entries = append(entries, crlEntry{serial, events.GetRevocationTime(serial, revoked.RevokedAt), revoked.NotAfter, reason})
 		}
 	}
 	for _, entry := range p.rangeEntries {
-		entry.revokedAt = getTime(entry.serial, math.MaxInt64)
+		entry.revokedAt = events.GetRevocationTime(entry.serial, math.MaxInt64)
 		entries = append(entries, entry)
 	}
 	slices.SortStableFunc(entries, func(a, b crlEntry) int { return cmp.Compare(a.serial, b.serial) })

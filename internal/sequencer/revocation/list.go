@@ -74,7 +74,7 @@ func (p *ListPublisher) IssueIfDue(minNumber uint64) {
 	}
 	p.StartTask(&p.task, "issue the revocation list", func(finish func(error)) {
 		p.commitScope(minNumber, finish, func(record state.CRLRecord, scope state.RevocationScope) {
-			add := func(revocation *sequencerapi.Revocation) { p.serials.Add(revocation.Serial) }
+			add := func(event *sequencerapi.Event) { p.serials.Add(event.Revocation.Serial) }
 			p.visitRevocations(p.nextEvent, scope.NextEvent, add, finish, func() {
 				p.nextEvent = scope.NextEvent
 				// The sizes are read after the events, so they cover every event that was deleted meanwhile.

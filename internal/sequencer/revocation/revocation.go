@@ -63,16 +63,16 @@ func (c *Config) commitScope(minNumber uint64, fail func(error), done func(state
 }
 
 // visitRevocations reads the events in [start, end), one list per turn of the loop.
-func (c *Config) visitRevocations(start, end sequencerapi.EventPosition, visit func(*sequencerapi.Revocation), fail func(error), done func()) {
+func (c *Config) visitRevocations(start, end sequencerapi.EventPosition, visit func(*sequencerapi.Event), fail func(error), done func()) {
 	c.Post(func() {
 		list, err := state.ListEvents(c.GetDatabase(), start, end)
 		if err != nil {
 			fail(err)
 			return
 		}
-		for _, event := range list.Events {
-			if event.Revocation != nil {
-				visit(event.Revocation)
+		for index := range list.Events {
+			if event := &list.Events[index]; event.Revocation != nil {
+				visit(event)
 			}
 		}
 		if list.Next == end {
