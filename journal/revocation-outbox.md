@@ -23,6 +23,13 @@ The record's ID derives from the entry, so a repetition is the same record. Sear
 The record appears after the response instead of before it, typically within 0.2 s. Each page of up to 256 records takes one more Raft command on the sequencer, and a record without an order takes one read on a shard.
 Ranges and incidents keep their `admin-*` records, because one record for each of 10 million certificates would double the trail.
 
+## One holder
+
+A review (model-labelled) noted that only the sequencer's group stores the outbox. By reading, an entry is part of the revoking command, so the WAL archive has it whenever it has the revocation. It is lost only if
+the group loses its disks and its archive before the entry is forwarded, which is the [documented limit](../docs/operation/recovery.md#the-limit-of-the-fault-model) for audit records. The revocation then returns from a
+reader without its `certificate-revoked`, and the trail has only the request. Writing a record for each returned revocation was rejected: the sequencer cannot know which were recorded, and the event has
+neither the signer nor the cause.
+
 ## Tests
 
 `TestRecordOfARevocationFollowsFromItsCommit`, `TestEachCertificateOfACompromisedKeyHasItsRecords`.

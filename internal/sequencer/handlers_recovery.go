@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/clock"
@@ -58,11 +59,33 @@ func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*seque
 	}))
 }
 
-// computeLostNotBefore returns NextLogRequest.LostNotBefore. A lost history has ended before this halted leadership began, but a
+// hasHaltStart reports whether the state's HaltStart belongs to its history.
+func (s *Sequencer) hasHaltStart() bool {
+	id, _ := s.replica.GetHistory()
+	return id != 0 && id == s.state.GetHaltStart().HistoryID
+}
+
+// getHaltStart returns the stored start of the halt, or else that of this leadership.
+func (l *leader) getHaltStart() state.HaltStart {
+	if l.hasHaltStart() {
+		return l.state.GetHaltStart()
+	}
+	id, _ := l.replica.GetHistory()
+	return state.HaltStart{HistoryID: id, Time: l.loop.Now().Add(l.startTime - l.loop.Monotonic()).UnixNano()}
+}
+
+// recordHaltStart stores the start of the halt for later leaders, once the clock is confirmed.
+func (l *leader) recordHaltStart() {
+	if start := l.getHaltStart(); start.HistoryID != 0 && !l.hasHaltStart() && l.loop.CheckClock() == nil {
+		l.StartTask(&l.haltStartTask, "record the start of the halt", func(finish func(error)) { l.commit(&state.Command{HaltStart: &start}, finish) })
+	}
+}
+
+// computeLostNotBefore returns NextLogRequest.LostNotBefore. A lost history has ended before this one halted, but a
 // frontend's clock may be ahead. The margin for that includes no entry from after the recovery.
 func (l *leader) computeLostNotBefore() int64 {
-	haltedTime := l.loop.Monotonic() - l.startTime
-	return l.loop.Now().Add(min(clock.MaxOffset-haltedTime, 0) - profile.Backdate).Unix()
+	start := l.getHaltStart()
+	return min(time.Unix(0, start.Time).Add(clock.MaxOffset).Unix(), l.loop.Now().Unix()) - int64(profile.Backdate.Seconds())
 }
 
 // handleRepeatRevocations lets a reader revoke no serial number of the current log, which no lost history has shared.

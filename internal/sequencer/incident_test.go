@@ -366,7 +366,7 @@ func TestRangeAcrossARecoveredLogHasOnlyItsCertificates(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRangeAcrossALogClosedWithoutAReaderMakesCRLsCritical(t *testing.T) {
+func TestRangeAcrossALogClosedWithoutAReaderHasOnlyItsCertificates(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	orders := shard.Issue(2)
 	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
@@ -378,9 +378,37 @@ func TestKnownIssueRangeAcrossALogClosedWithoutAReaderMakesCRLsCritical(t *testi
 	recoverFromHalt(t, cluster, "landmarks or revocations", cluster.Readers[0])
 	last := shard.Issue(1)[0]
 	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: last.Serial + 1}))
-	var violation error
 	if crl, _ := waitForCRLEntry(t, cluster, last); hasCriticalRanges(crl) {
-		violation = errors.New("the CRL has a critical extension for a range of 2 certificates")
+		t.Error("the CRL has a critical extension for a range of 2 certificates")
 	}
-	testutil.ExpectFailure(t, violation, "the CRL has a critical extension for a range of 2 certificates")
+}
+
+// The sequencer has sealed other entries than the mirrors store, so the closed log is shorter than theirs. The readers are rolled back too.
+func TestRangeAcrossAForkedLogCoversWhatOnlyMirrorsStore(t *testing.T) {
+	var filter submissionFilter
+	cluster, shard := startCluster(t, filter.getOptions(loseSealRecords))
+	issueFirstCertificate(cluster, shard)
+	rollBackReaders, undoSeal := backUp(cluster.Readers...), snapshotReplicas(cluster, 1)
+	filter.isBlocking.Store(true)
+	shard.Submit(shard.Finalize(2))
+	waitForSeal(cluster, 3)
+	restoreBackup := snapshotReplicas(cluster, 3)
+	filter.stopBlocking(cluster)
+	undoSeal()
+	other := cluster.NewShard(1)
+	lost := other.Issue(5)
+
+	sequencertest.StopNodes(cluster.Replicas...)
+	rollBackReaders()
+	restoreBackup()
+	recoverFromHalt(t, cluster, "rollback detected")
+	cluster.StepClock(time.Second) // notBefore counts seconds.
+	last := cluster.NewShard(2).Issue(1)[0]
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: lost[0].Serial, End: last.Serial + 1}))
+	waitForCRLEntry(t, cluster, last)
+	for _, order := range lost {
+		if crl, entry := fetchCRL(t, cluster, order); entry == nil || hasCriticalRanges(crl) {
+			t.Errorf("%s has the CRL entry %v and critical ranges: %t; expected only an entry", order.Serial.Describe(), entry, hasCriticalRanges(crl))
+		}
+	}
 }

@@ -54,7 +54,7 @@ type leader struct {
 	// phaseDraining and phaseAbandoning last until these monotonic times.
 	drainDeadline, abandonDeadline time.Duration
 
-	recordTask, deferredTask leadertask.Task
+	recordTask, deferredTask, haltStartTask leadertask.Task
 }
 
 func newLeader(s *Sequencer) *leader {
@@ -121,6 +121,9 @@ func (l *leader) getPhase() phase {
 // advance starts whatever is due. It runs after every change of state and on every tick.
 func (l *leader) advance() {
 	current := l.getPhase()
+	if current == phaseHalted && l.IsActive() {
+		l.recordHaltStart()
+	}
 	if current == phaseHalted || !l.IsActive() || l.detector.claims.openCount > 0 {
 		return
 	}

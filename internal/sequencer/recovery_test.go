@@ -388,7 +388,7 @@ func TestRejectedRecoveryChangesNothing(t *testing.T) {
 	shard.Issue(1)
 	rollBack()
 	waitForHalt(t, cluster, "rollback detected")
-	leader := cluster.WaitForStatus("a replica leads", func(status sequencer.Status) bool { return status.Leader })
+	leader := waitForHaltStart(cluster)
 	appliedIndex := leader.GetSequencer().Replica().Status().Applied
 	sequencertest.StopNodes(cluster.Mirrors[4], cluster.Readers[1])
 	lastLogService, laterLogService := cluster.NewAdmin(), cluster.NewAdmin()
@@ -447,23 +447,49 @@ func TestInterruptedRecoveryLosesNothing(t *testing.T) {
 	waitForCRLEntry(t, cluster, lost)
 }
 
-func TestKnownIssueLeaderChangeDuringAHaltFailsLaterOrders(t *testing.T) {
+// countFailuresOfAHalt finalizes 2 orders 20 s after a halt and calls interrupt. It returns how many of them fail after the recovery.
+func countFailuresOfAHalt(t *testing.T, interrupt func(*sequencertest.Cluster)) int {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	rollBack := snapshotReplicas(cluster, 0)
 	issueFirstCertificate(cluster, shard)
 	rollBack()
 	waitForHalt(t, cluster, "rollback detected")
+	waitForHaltStart(cluster)
 	cluster.SkipTime(2 * clock.MaxOffset)
 	orders := shard.Finalize(2)
 	cluster.SkipTime(2 * time.Second) // notBefore counts seconds.
-	sequencertest.StopNodes(cluster.Replicas...)
-	sequencertest.StartNodes(cluster.Replicas...)
+	interrupt(cluster)
 	recoverFromHalt(t, cluster, "rollback detected")
 	shard.Submit(orders)
 	shard.AwaitCertified(orders)
+	return len(slices.DeleteFunc(slices.Clone(orders), (*sequencertest.Order).IsValid))
+}
+
+// waitForHaltStart returns a halted leader that has no command left to propose.
+func waitForHaltStart(cluster *sequencertest.Cluster) *sequencertest.Node {
+	return cluster.WaitForStatus("the start of the halt is recorded", func(status sequencer.Status) bool { return status.Leader && status.HasHaltStart })
+}
+
+func TestLeaderChangeDuringAHaltFailsNoLaterOrder(t *testing.T) {
+	failedCount := countFailuresOfAHalt(t, func(cluster *sequencertest.Cluster) {
+		leader := waitForHaltStart(cluster)
+		sequencertest.StopNodes(leader)
+		waitForHaltStart(cluster)
+		sequencertest.StartNodes(leader)
+	})
+	if failedCount > 0 {
+		t.Errorf("%d of 2 orders from 20 s after the halt have failed", failedCount)
+	}
+}
+
+func TestKnownIssueRestartOfAllReplicasDuringAHaltFailsLaterOrders(t *testing.T) {
 	var violation error
-	if failed := slices.DeleteFunc(slices.Clone(orders), (*sequencertest.Order).IsValid); len(failed) > 0 {
-		violation = fmt.Errorf("%d of 2 orders from 20 s after the halt have failed", len(failed))
+	failedCount := countFailuresOfAHalt(t, func(cluster *sequencertest.Cluster) {
+		sequencertest.StopNodes(cluster.Replicas...)
+		sequencertest.StartNodes(cluster.Replicas...)
+	})
+	if failedCount > 0 {
+		violation = fmt.Errorf("%d of 2 orders from 20 s after the halt have failed", failedCount)
 	}
 	testutil.ExpectFailure(t, violation, "2 of 2 orders from 20 s after the halt have failed")
 }

@@ -175,7 +175,7 @@ func TestReturnedReaderHasLostIncidentsAndWindowsRepeated(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReusedNameHidesAReturnedIncident(t *testing.T) {
+func TestReturnedIncidentGetsAnotherNameIfItsOwnWasUsedAgain(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	issueFirstCertificate(cluster, shard)
 	orders, returned := shard.Issue(2), cluster.Readers[0]
@@ -190,13 +190,24 @@ func TestKnownIssueReusedNameHidesAReturnedIncident(t *testing.T) {
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	shard.Issue(1)
 	createIncident(cluster, "caa", orders[1])
-	restoreNewestDisk()
-	cluster.WaitUntil("the sequencer has the windows of both incidents", func() bool {
-		return testutil.Must(callLeader(cluster, sequencerapi.GetOverview, &sequencerapi.OverviewRequest{})).WindowCount == 2
-	})
-	var violation error
-	if incidentCount := len(fetchIncidents(cluster)); incidentCount != 2 {
-		violation = fmt.Errorf("the sequencer lists %d of 2 incidents", incidentCount)
+	for range 2 { // The second repetition adds nothing.
+		restoreNewestDisk()
+		cluster.WaitUntil("the reader is ready", func() bool { return returned.ReaderStatus().Ready })
 	}
-	testutil.ExpectFailure(t, violation, "the sequencer lists 1 of 2 incidents")
+	if count := testutil.Must(callLeader(cluster, sequencerapi.GetOverview, &sequencerapi.OverviewRequest{})).WindowCount; count != 2 {
+		t.Errorf("the sequencer has %d windows, expected 2", count)
+	}
+	incidents := fetchIncidents(cluster)
+	if len(incidents) != 2 {
+		t.Fatalf("the incidents are %+v, expected 2", incidents)
+	}
+	for _, incident := range incidents {
+		expectedName := "caa"
+		if incident.Window.IsRepeated {
+			expectedName = fmt.Sprintf("caa-%016x", incident.Window.SetID)
+		}
+		if incident.Window.IncidentName != expectedName {
+			t.Errorf("the incident is %+v, expected the name %q", incident.Window, expectedName)
+		}
+	}
 }

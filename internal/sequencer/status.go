@@ -17,6 +17,8 @@ type Status struct {
 	Ready  bool   `json:"-"`
 	Reason string `json:"-"`
 	Leader bool   `json:"-"`
+	// HasHaltStart means that the group has stored when its current history halted.
+	HasHaltStart bool `json:"-"`
 
 	LeaderID      uint64 `json:"leader_id"`
 	Term          uint64 `json:"term"`
@@ -80,6 +82,7 @@ func (s *Sequencer) updateStatus() {
 		status.LastExpiry = time.Unix(notAfter, 0).UTC()
 	}
 	if status.Halted {
+		status.HasHaltStart = s.hasHaltStart()
 		status.Reason += `; see docs/operation/recovery.md, and run "mtca admin recover"`
 	}
 	if l := s.leader; l != nil && s.state.GetHaltReason() == "" {

@@ -111,6 +111,9 @@ func ComputeSetID(blocks []SerialBlock) uint64 {
 
 var incidentNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
+// MaxIncidentNameLength is the limit of ValidateIncidentName.
+const MaxIncidentNameLength = 64
+
 // ValidateIncidentName returns an error for a name that an incident cannot have.
 func ValidateIncidentName(name string) error {
 	if !incidentNamePattern.MatchString(name) {

@@ -3977,8 +3977,8 @@ func (z LogSummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
 	o = msgp.AppendBool(o, z.IsNextLogUnused)
@@ -3988,6 +3988,7 @@ func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.ShardCount)
 	o = msgp.AppendUint64(o, z.RestoreID)
 	o = msgp.AppendInt64(o, z.LostNotBefore)
+	o = msgp.AppendUint64(o, uint64(z.IssuedEnd))
 	return
 }
 
@@ -4072,6 +4073,18 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IssuedEnd")
+				return
+			}
+			z.IssuedEnd = mtc.Serial(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4086,7 +4099,7 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -55,6 +55,9 @@ type NextLogRequest struct {
 	RestoreID uint64
 	// LostNotBefore is set by a halted leader. The lost history may have logged any entry whose notBefore is below this Unix time.
 	LostNotBefore int64
+	// IssuedEnd follows every certificate that any history of a halted log may have issued. It is the start of the next log if the
+	// nodes that responded cannot show that, and 0 in the commands of earlier releases.
+	IssuedEnd mtc.Serial
 }
 
 // Waiver names the nodes without which the operator lets the history of the log with LogNumber be checked.

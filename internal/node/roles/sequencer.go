@@ -46,8 +46,8 @@ func (e *Environment) startSequencer() (*Role, error) {
 	operations := &sequenceradmin.Service{
 		Sequencer: e.Groups.GetOwnSequencer(), ListReaders: sequencerConfig.ListReaders,
 		ListShards: e.Groups.ListShards, CAIndex: e.Config.Member.CAIndex, GetOtherCAs: e.listOtherCAs,
-		GetShardCount: e.Groups.CountShards,
-		LogNumber:     sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: e.Keys.Signer, Loop: e.Loop, Logger: e.Logger, ReaderStartTimeout: 5 * time.Second,
+		GetShardCount: e.Groups.CountShards, MirrorQuorum: sequencerConfig.MirrorQuorum,
+		LogNumber: sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: e.Keys.Signer, Loop: e.Loop, Logger: e.Logger, ReaderStartTimeout: 5 * time.Second,
 	}
 	for index, mirror := range e.Config.Cluster.Mirrors {
 		if mirror.ReceivesUploads(e.Keys.Trust, time.Now()) {

@@ -39,9 +39,9 @@ func listRangeMembers(view *state.View, ranges []sequencerapi.RevokedRange, this
 			if number < view.GetLogNumber() && revoked.RevokedAt+state.MaxLifetimeSeconds+state.MaxClockSkewSeconds+crlRetentionSeconds < thisUpdate {
 				revoked.End = min(revoked.End, mtc.NewSerial(number, events.GetLatestLandmark(number).Size))
 			}
-			// A range that only passes the end of the log includes no lost certificates, if the readers have served none.
-			if log.EventEnd != 0 && revoked.End.LogNumber() > number {
-				revoked.End = mtc.NewSerial(number, log.Size)
+			// A range that only passes the end of the log includes no serial number that was never issued. Without IssuedEnd, the readers show that.
+			if revoked.End.LogNumber() > number && (log.IssuedEnd != 0 || log.EventEnd != 0) {
+				revoked.End = max(log.IssuedEnd, mtc.NewSerial(number, log.Size))
 			}
 			members.logged = appendRange(members.logged, max(revoked.Start, mtc.NewSerial(number, start)), min(revoked.End, loggedEnd))
 			members.unknown = appendRange(members.unknown, max(revoked.Start, loggedEnd), min(revoked.End, unknownEnd))

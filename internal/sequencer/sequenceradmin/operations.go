@@ -97,6 +97,7 @@ type Service struct {
 	// ReaderStartTimeout is how long a reader that does not respond is asked again.
 	ReaderStartTimeout time.Duration
 	Mirrors            []Mirror
+	MirrorQuorum       int
 	// GetShardCount returns the number of shards, which must include all that have had orders.
 	GetShardCount func() int
 	// LogNumber is sequencer.Config.LogNumber, and MaxLogNumber the limit in the CA certificate.

@@ -48,6 +48,8 @@ type restore struct {
 	sourceReaders []rpc.Caller      // the readers that store the log; the first has the most events
 	published     sequencerapi.LogHead
 	nextEvent     sequencerapi.EventPosition
+	// largestSize is that of all mirrors and readers, of whatever history.
+	largestSize uint64
 
 	wasLogClosed     bool // a reader stores a later log
 	hasForeignReader bool // a reader stores events of another history
@@ -77,8 +79,18 @@ func (r *restore) closeLog(ctx context.Context) error {
 		return err
 	}
 	closing.MatchesReaders = !r.hasForeignReader && r.matchesReaders(ctx)
+	closing.IssuedEnd = r.findIssuedEnd()
 	_, err = sequencerapi.MoveToNextLog.Call(r.Sequencer, closing, callTimeout)
 	return err
+}
+
+// findIssuedEnd returns NextLogRequest.IssuedEnd. A certificate needs a quorum of mirrors, of which one must have responded. If a mirror
+// has lost its data too, only the readers show its certificates, so a second mirror must make up for an omitted reader.
+func (r *restore) findIssuedEnd() mtc.Serial {
+	if len(r.waiver.MirrorIDs)+min(len(r.waiver.ReaderIndexes), 1) >= r.MirrorQuorum {
+		return mtc.NewSerial(r.logNumber+1, 0)
+	}
+	return mtc.NewSerial(r.logNumber, r.largestSize)
 }
 
 func isConflict(err error) bool {
@@ -135,6 +147,7 @@ func (r *restore) selectMirror(ctx context.Context) error {
 			r.mirror = response
 		}
 	}
+	r.largestSize = max(r.largestSize, r.mirror.Size, r.pending.Size)
 	for _, prefix := range responses {
 		if prefix.tree != nil && prefix.Checkpoint == r.mirror.Checkpoint {
 			r.trees = append(r.trees, prefix.tree)

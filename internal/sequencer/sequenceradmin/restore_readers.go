@@ -62,6 +62,7 @@ func (r *restore) queryReaders(ctx context.Context) (states []readerState, err e
 			continue
 		}
 		state := readerState{namedReader: reader, published: head.Logs[logNumber-1], nextEvent: min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))}
+		r.largestSize = max(r.largestSize, state.published.Size)
 		if state.differing, err = r.findDifferingEvent(reader, min(state.nextEvent, r.progress.NextEvent)); err != nil {
 			return nil, fmt.Errorf("comparing the events of %s: %w", reader.name, err)
 		}

@@ -33,6 +33,8 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+const mirrorQuorum = 3
+
 // Timeout bounds each wait. It is far above the expected time, for a busy machine.
 const Timeout = time.Minute
 
@@ -213,7 +215,7 @@ func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err er
 			Loop: p, FS: p.node.mountDisk(), Directory: "/raft", Group: "sequencer", ID: id, Peers: make(map[uint64]rpc.Caller), Mux: p.mux, Logger: p.logger,
 			TunePebble: func(options *pebble.Options) { options.CacheSize, options.MemTableSize = 8<<20, 1<<20 },
 		},
-		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Key: c.caKey, PrefixURL: c.Readers[0].URL, MirrorQuorum: 3,
+		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Key: c.caKey, PrefixURL: c.Readers[0].URL, MirrorQuorum: mirrorQuorum,
 		ListReaders:      func() []rpc.Caller { return p.node.dial(p.node.role, c.Readers) },
 		LandmarkInterval: time.Hour, Limits: sequencer.Limits{RoundInterval: time.Millisecond},
 	}
@@ -385,6 +387,7 @@ func (c *Cluster) NewAdmin() *sequenceradmin.Service {
 		ListReaders:   func() []rpc.Caller { return c.client.dial(rpc.RoleSequencer, c.Readers) },
 		GetOtherCAs:   func() []sequenceradmin.OtherCA { return nil },
 		GetShardCount: func() int { return 1 },
+		MirrorQuorum:  mirrorQuorum,
 		MaxLogNumber:  mtc.DefaultMaxLogNumber, CASigner: c.CA, Loop: c.client.process.Load(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, node := range c.Mirrors {

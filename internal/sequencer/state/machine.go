@@ -206,6 +206,11 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return restorer{m}.applyRestore(batch, c.Restore, c.Time)
 	case c.Reopening != nil && c.Reopening.AcceptedHalt == m.HaltReason:
 		return m.applyReopening(batch, c.Reopening)
+	case c.HaltStart != nil:
+		if m.HaltReason != "" && m.HaltStart.HistoryID != c.HaltStart.HistoryID {
+			m.HaltStart = *c.HaltStart
+		}
+		return nil, nil
 	case m.HaltReason != "":
 		return m.rejectHalted(), nil
 	case c.Run != nil:
@@ -250,6 +255,7 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 		return newRejection(rpc.ErrRejected, "the halt has ended: %s", c.Reopening.AcceptedHalt), nil
 	case c.CheckedHistoryID != 0:
 		m.CheckedHistoryID = c.CheckedHistoryID
+		m.HaltStart = HaltStart{}
 		return nil, nil
 	case c.HaltReason != "":
 		m.HaltReason, m.CheckedHistoryID = c.HaltReason, 0

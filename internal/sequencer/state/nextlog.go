@@ -43,6 +43,7 @@ func (m *Machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 		m.LostNotBefore = request.LostNotBefore
 		m.getCurrentLog().IsClosedAfterHalt = true
 		m.getCurrentLog().ShardCount = request.ShardCount
+		m.getCurrentLog().IssuedEnd = request.IssuedEnd
 	}
 	if !m.getCurrentLog().IsClosedAfterHalt || request.MatchesReaders {
 		m.getCurrentLog().EventEnd = m.NextEvent

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Command Seal Certification CRLRecord KeyScanResult RevocationCommand Reopening summary Log RecordedInterval stream
+//msgp:vartuple Command Seal Certification CRLRecord KeyScanResult RevocationCommand Reopening HaltStart summary Log RecordedInterval stream
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 
@@ -62,6 +62,15 @@ type Command struct {
 	Restrictions *sequencerapi.RestrictionBatch
 	// OutboxDeletion stands for a field of the second group.
 	OutboxDeletion *sequencerapi.OutboxDeletion
+	// HaltStart stands for a field of the second group.
+	HaltStart *HaltStart
+}
+
+// HaltStart is a confirmed time at which a history of the Raft group had halted. It says nothing about another history, which
+// may have started from a backup of the halted state, after the original had gone on.
+type HaltStart struct {
+	HistoryID uint64
+	Time      int64 // Unix nanoseconds
 }
 
 // Seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -144,6 +153,8 @@ type summary struct {
 	RestoreID uint64
 	// LostNotBefore is that of the last sequencerapi.NextLogRequest after a halt.
 	LostNotBefore int64
+	// HaltStart is the first one of its history since CheckedHistoryID was last set, so it outlasts the closing of several lost logs.
+	HaltStart HaltStart
 }
 
 // Log contains the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except
@@ -171,6 +182,8 @@ type Log struct {
 	IsClosedAfterHalt bool
 	// ShardCount is the number of shards when the log was closed after a halt, or 0.
 	ShardCount int
+	// IssuedEnd is that of the sequencerapi.NextLogRequest that closed the log after a halt, or 0.
+	IssuedEnd mtc.Serial
 }
 
 // GetRevocationStart returns the index below which the revocations are deleted.

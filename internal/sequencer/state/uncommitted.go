@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -88,6 +89,7 @@ func (m *Machine) applyReopening(batch *pebble.Batch, request *Reopening) (any, 
 	m.CheckedHistoryID = 0
 	log := m.getCurrentLog()
 	log.CertifiedSize, log.AbandonedCount, log.EventEnd, log.IsClosedAfterHalt = log.CertifiedSize-log.AbandonedCount, 0, 0, false
+	log.IssuedEnd = 0
 	if m.CheckedSerial.LogNumber() > number {
 		m.CheckedSerial = 0
 	}
@@ -186,10 +188,29 @@ func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now
 // repeatRenewalWindow skips a window that is stored, even with a later End, because a reader clips it to its own checkpoint.
 func (m revoker) repeatRenewalWindow(batch *pebble.Batch, window sequencerapi.RenewalWindow) error {
 	window.IsRepeated = true
+	if window.SetID != 0 {
+		window.IncidentName = m.selectIncidentName(&window)
+	}
 	for _, stored := range m.events.RenewalWindows {
 		if stored.End, stored.IsRepeated = min(stored.End, window.End), true; stored == window {
 			return nil
 		}
 	}
 	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: &window})
+}
+
+// selectIncidentName returns the name under which the incident of a lost window is stored, or else one that no other incident has.
+func (m revoker) selectIncidentName(lost *sequencerapi.RenewalWindow) string {
+	suffix := fmt.Sprintf("-%016x", lost.SetID)
+	uniqueName := lost.IncidentName[:min(len(lost.IncidentName), sequencerapi.MaxIncidentNameLength-len(suffix))] + suffix
+	name, expired := lost.IncidentName, m.listExpiredSizes()
+	for _, stored := range m.events.RenewalWindows {
+		switch {
+		case stored.SetID == lost.SetID && (stored.IncidentName == lost.IncidentName || stored.IncidentName == uniqueName):
+			return stored.IncidentName
+		case stored.IncidentName == lost.IncidentName && !expired.Contains(stored.End-1):
+			name = uniqueName
+		}
+	}
+	return name
 }

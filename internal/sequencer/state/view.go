@@ -70,6 +70,9 @@ func (v *View) HasUnscannedKeys() bool {
 // ListExpiredSizes returns, for each log, the size below which the revocations are deleted.
 func (v *View) ListExpiredSizes() verify.ExpiredSizes { return v.machine.listExpiredSizes() }
 
+// GetHaltStart returns the last recorded start of a halt, or the zero value after a history check has passed.
+func (v *View) GetHaltStart() HaltStart { return v.machine.HaltStart }
+
 // GetHaltReason returns why the sequencer has halted, or "".
 func (v *View) GetHaltReason() string { return v.machine.HaltReason }
 

@@ -4,6 +4,9 @@
 
 **Cause.** `repeatRenewalWindow` omits the check of the name, and `findIncidentWindows` keeps one set for each name. The third release lost the incident altogether.
 
-**Open.** The repeated incident needs another name.
+**Fix.** If another unexpired incident has its name, a repeated window gets its set's ID as a suffix. A further repetition finds the window under either name, and adds nothing.
+Keying incidents by name and set was rejected, because every command selects one by its name alone. The later incident keeps the name, since the operator's scripts use it by then.
 
-**Test.** `TestKnownIssueReusedNameHidesAReturnedIncident`.
+**Cost.** None. The audit records from before the loss have the old name, and the same `set_id`.
+
+**Test.** `TestReturnedIncidentGetsAnotherNameIfItsOwnWasUsedAgain`.
