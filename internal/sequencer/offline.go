@@ -19,11 +19,12 @@ import (
 // Offline fills the directory of a new replica by applying the commands that a leader proposes in ordinary operation, at times
 // that the caller chooses. It has the keys of a quorum of mirrors, and signs for them. It is not safe for concurrent use.
 type Offline struct {
-	config  Config
-	signers []*mtc.Signer
-	store   *logstore.Store
-	state   *state.View
-	replica *raftgroup.OfflineReplica
+	config      Config
+	signers     []*mtc.Signer
+	store       *logstore.Store
+	state       *state.View
+	replica     *raftgroup.OfflineReplica
+	uncertified *offlineBatch // may be nil
 }
 
 // OfflineRound contains the runs that one batch record certifies.
@@ -63,12 +64,19 @@ func (o *Offline) applyCommand(now time.Time, c *state.Command) error {
 	return err
 }
 
-// AddRounds logs and certifies rounds, and allocates the landmarks that are due between them. It appends all runs
-// first, so that it can sign the rounds in parallel.
+// offlineBatch contains rounds that are logged, but not yet certified.
+type offlineBatch struct {
+	rounds         []OfflineRound
+	seals          []state.Seal
+	certifications []state.Certification
+	signing        errgroup.Group // writes certifications
+}
+
+// AddRounds logs rounds, and signs them in the background. The next call, or CertifyRounds, certifies them.
 func (o *Offline) AddRounds(rounds []OfflineRound) error {
-	seals, certifications := make([]state.Seal, len(rounds)), make([]state.Certification, len(rounds))
+	batch := &offlineBatch{rounds: rounds, seals: make([]state.Seal, len(rounds)), certifications: make([]state.Certification, len(rounds))}
 	for index, round := range rounds {
-		record := &certifications[index].Record
+		record := &batch.certifications[index].Record
 		record.LogNumber, record.Start = o.state.GetLogNumber(), o.state.GetCurrentLog().Size
 		for _, run := range round.Runs {
 			if err := o.appendRun(round.Time, &run); err != nil {
@@ -76,29 +84,47 @@ func (o *Offline) AddRounds(rounds []OfflineRound) error {
 			}
 		}
 		log := o.state.GetCurrentLog()
-		record.End, seals[index] = log.Size, state.Seal{LogNumber: record.LogNumber, Size: log.Size, Root: log.Root}
+		record.End, batch.seals[index] = log.Size, state.Seal{LogNumber: record.LogNumber, Size: log.Size, Root: log.Root}
 	}
 	if err := o.replica.CommitEntry(); err != nil {
 		return err
 	}
-	var signing errgroup.Group
-	signing.SetLimit(runtime.GOMAXPROCS(0))
-	signing.Go(o.store.Sync)
+	var reading errgroup.Group
+	reading.SetLimit(runtime.GOMAXPROCS(0))
+	reading.Go(o.store.Sync)
 	for index := range rounds {
-		signing.Go(func() error { return o.completeRecord(&certifications[index].Record) })
+		reading.Go(func() error { return o.completeRecord(&batch.certifications[index].Record) })
+	}
+	if err := reading.Wait(); err != nil {
+		return err
+	}
+	for index := range rounds {
+		batch.signing.Go(func() error { return o.signRecord(&batch.certifications[index].Record) })
 	}
 	// Each certification replaces the published checkpoint, so only the last one needs a note.
 	last := len(rounds) - 1
-	signing.Go(func() (err error) {
-		certifications[last].Checkpoint, err = o.signNote(rounds[last].Time, seals[last])
+	batch.signing.Go(func() (err error) {
+		batch.certifications[last].Checkpoint, err = o.signNote(rounds[last].Time, batch.seals[last])
 		return err
 	})
-	if err := signing.Wait(); err != nil {
+	err := o.CertifyRounds()
+	o.uncertified = batch
+	return err
+}
+
+// CertifyRounds certifies the rounds of the last AddRounds, and allocates the landmarks that are due between them.
+func (o *Offline) CertifyRounds() error {
+	batch := o.uncertified
+	if batch == nil {
+		return nil
+	}
+	o.uncertified = nil
+	if err := batch.signing.Wait(); err != nil {
 		return err
 	}
-	for index, round := range rounds {
+	for index, round := range batch.rounds {
 		err := errors.Join(o.AllocateLandmark(round.Time),
-			o.applyCommand(round.Time, &state.Command{Seal: &seals[index]}), o.applyCommand(round.Time, &state.Command{Certification: &certifications[index]}))
+			o.applyCommand(round.Time, &state.Command{Seal: &batch.seals[index]}), o.applyCommand(round.Time, &state.Command{Certification: &batch.certifications[index]}))
 		if err != nil {
 			return err
 		}
@@ -119,13 +145,22 @@ func (o *Offline) appendRun(now time.Time, run *sequencerapi.Run) error {
 
 // completeRecord adds the subtrees and the ranges to record. It may run concurrently with itself.
 func (o *Offline) completeRecord(record *sequencerapi.BatchRecord) (err error) {
-	origin := mtc.LogOrigin(o.signers[0].ID(), record.LogNumber)
 	for side, subtree := range sequencerapi.CoverBatch(record.Start, record.End) {
 		signed := &record.Subtrees[side]
 		signed.Subtree = subtree
 		if signed.Hash, err = o.state.GetCurrentStore().Tiles.HashSubtree(signed.Subtree); err != nil {
 			return err
 		}
+	}
+	record.Ranges, err = state.ListSerialRanges(o.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	return err
+}
+
+// signRecord adds the cosignatures to a complete record. It reads no state.
+func (o *Offline) signRecord(record *sequencerapi.BatchRecord) error {
+	origin := mtc.LogOrigin(o.signers[0].ID(), record.LogNumber)
+	for side := range record.Subtrees {
+		signed := &record.Subtrees[side]
 		if signed.Subtree.Size() == 0 {
 			continue
 		}
@@ -138,8 +173,7 @@ func (o *Offline) completeRecord(record *sequencerapi.BatchRecord) (err error) {
 		}
 		mtc.SortCosignatures(signed.Cosignatures)
 	}
-	record.Ranges, err = state.ListSerialRanges(o.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
-	return err
+	return nil
 }
 
 func (o *Offline) signNote(now time.Time, sealed state.Seal) ([]byte, error) {

@@ -255,6 +255,9 @@ func (j *Job) fillSequencer(configFile string, chunks iter.Seq[[]round]) error {
 				return fmt.Errorf("sequencer: %w", err)
 			}
 		}
+		if err := state.CertifyRounds(); err != nil {
+			return fmt.Errorf("sequencer: %w", err)
+		}
 		return state.AllocateLandmark(slices.MinFunc([]time.Time{j.Population.End.Add(landmarkInterval), time.Now()}, time.Time.Compare))
 	})
 }

@@ -26,6 +26,8 @@ type nonceTable struct {
 	keyInfoPrefix []byte
 	// generatePair returns a new private scalar and its uncompressed point.
 	generatePair func() (scalar, []byte)
+	// derivePublicKey returns the SubjectPublicKeyInfo of the sum of 10 nonces' points, which gives 2^78 keys.
+	derivePublicKey func(seed [32]byte) []byte
 }
 
 // nonce has its quotients multiplied by the radix of the scalarField.
@@ -76,6 +78,13 @@ func newNonceTable[Point curvePoint[Point]](curve elliptic.Curve, newPoint func(
 		defer walks.Put(current)
 		current.private = table.field.addScalars(current.private, step.private)
 		return current.private, current.public.Add(current.public, step.public).Bytes()
+	}
+	table.derivePublicKey = func(seed [32]byte) []byte {
+		sum := newPoint()
+		for offset := 0; offset < 20; offset += 2 {
+			sum.Add(sum, steps[binary.BigEndian.Uint16(seed[offset:])%nonceCount].public)
+		}
+		return slices.Concat(table.keyInfoPrefix, sum.Bytes())
 	}
 	return table
 }

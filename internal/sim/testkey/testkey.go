@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"filippo.io/nistec"
@@ -37,8 +38,9 @@ type Factory struct {
 	// StandardECDSA makes the same ECDSA keys sign through crypto/ecdsa, with unique nonces.
 	StandardECDSA bool
 
-	p256, p384 func() *nonceTable
-	primes     func() []rsaPrime
+	p256, p384         func() *nonceTable
+	primes             func() []rsaPrime
+	publicKeyTemplates sync.Map // Type to a SubjectPublicKeyInfo
 }
 
 // NewFactory returns a Factory that computes each table on first use.
@@ -61,13 +63,30 @@ func (f *Factory) GenerateKey(keyType Type) (crypto.Signer, error) {
 	return f.DeriveKey(keyType, sampleSeed())
 }
 
-// DerivePublicKey returns the SubjectPublicKeyInfo of the result of DeriveKey.
+// DerivePublicKey returns the well-formed SubjectPublicKeyInfo that seed determines, for a key that never signs.
 func (f *Factory) DerivePublicKey(keyType Type, seed [32]byte) ([]byte, error) {
-	key, err := f.DeriveKey(keyType, seed)
-	if err != nil {
-		return nil, err
+	switch keyType {
+	case P256:
+		return f.p256().derivePublicKey(seed), nil
+	case P384:
+		return f.p384().derivePublicKey(seed), nil
 	}
-	return MarshalPublicKey(key)
+	template, found := f.publicKeyTemplates.Load(keyType)
+	if !found {
+		key, err := f.DeriveKey(keyType, [32]byte{})
+		if err == nil {
+			template, err = MarshalPublicKey(key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		f.publicKeyTemplates.Store(keyType, template)
+	}
+	// These sizes cover the DER headers, the first and last byte of an RSA modulus, and its exponent.
+	const prefixSize, suffixSize = 40, 6
+	keyInfo := slices.Clone(template.([]byte))
+	_, err := rand.NewChaCha8(seed).Read(keyInfo[prefixSize : len(keyInfo)-suffixSize])
+	return keyInfo, err
 }
 
 func sampleSeed() (seed [32]byte) {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func deriveKey(t testing.TB, factory *Factory, keyType Type, index int) crypto.Signer {
@@ -80,6 +82,21 @@ func TestGeneratedKeysAreDistinctAndSignValidCSRs(t *testing.T) {
 				t.Fatalf("%s key %d: error %v, names %q, repeated: %v", keyType, index, err, csr.DNSNames, seen[string(publicKeyInfo)])
 			}
 			seen[string(publicKeyInfo)] = true
+		}
+	}
+}
+
+func TestDerivedPublicKeysAreDistinctAndWellFormed(t *testing.T) {
+	factory, otherFactory, seen := NewFactory(), NewFactory(), map[string]bool{}
+	for _, keyType := range []Type{P256, P384, RSA2048, RSA4096, MLDSA44} {
+		for index := range byte(50) {
+			seed := sha256.Sum256([]byte{index})
+			keyInfo := testutil.Must(factory.DerivePublicKey(keyType, seed))
+			_, err := x509.ParsePKIXPublicKey(keyInfo)
+			if err != nil || seen[string(keyInfo)] || !bytes.Equal(keyInfo, testutil.Must(otherFactory.DerivePublicKey(keyType, seed))) {
+				t.Fatalf("%s key %d is repeated, not deterministic, or has the error %v", keyType, index, err)
+			}
+			seen[string(keyInfo)] = true
 		}
 	}
 }
