@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"os"
+	"os/signal"
 	"runtime"
 	"strconv"
 	"testing"
@@ -18,6 +19,9 @@ const minParallelTests = 2
 func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/coresPerTest, minParallelTests))); err != nil {
 		panic(err)
+	}
+	if signal.Ignored(os.Interrupt) { // as in a shell's background job. Child processes inherit that, unless the signal has a handler.
+		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
 	}
 	os.Exit(m.Run())
 }

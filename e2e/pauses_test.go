@@ -84,8 +84,9 @@ func TestPausedNamesUnderLoad(t *testing.T) {
 		output, _ := exec.CommandContext(ctx, s.Program, arguments...).CombinedOutput()
 		return findResumeLink(string(output)) != ""
 	})
-	s.WaitUntilLogged(load.Stop())
+	certificates := load.Stop()
 	checkHistory(nil)
+	s.WaitUntilLogged(certificates)
 }
 
 func TestPausesAndResumptionsSurviveARestore(t *testing.T) {

@@ -75,8 +75,9 @@ func TestRoutineChangesUnderLoad(t *testing.T) {
 	runChange(2, "nothing was changed", "block", "--name=good.test", "--key="+cluster.GetNode("frontend-1").ConfigFile)
 	runChange(1, "there is no rule", "unblock", "--name=good.test")
 	runChange(0, `"rules": []`, "list-rules", "--json")
-	cluster.WaitUntilLogged(load.Stop())
+	certificates := load.Stop()
 	checkHistory(nil)
+	cluster.WaitUntilLogged(certificates)
 }
 
 func TestConcurrentRuleChangesAreAllKept(t *testing.T) {
