@@ -493,3 +493,44 @@ func TestKnownIssueRestartOfAllReplicasDuringAHaltFailsLaterOrders(t *testing.T)
 	}
 	testutil.ExpectFailure(t, violation, "2 of 2 orders from 20 s after the halt have failed")
 }
+
+func TestLossOfTwoLogsFailsNoLaterOrderOfTheHalt(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	issueFirstCertificate(cluster, shard)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	waitForHaltStart(cluster)
+	cluster.SkipTime(2 * clock.MaxOffset)
+	orders := shard.Finalize(1)
+	cluster.SkipTime(2 * time.Second) // notBefore counts seconds.
+	recoverFromHalt(t, cluster, "rollback detected")
+	shard.Submit(orders)
+	if shard.AwaitCertified(orders); !orders[0].IsValid() || orders[0].Serial.LogNumber() != 3 {
+		t.Errorf("the order has %s, and valid is %t; expected a certificate of log 3", orders[0].Serial.Describe(), orders[0].IsValid())
+	}
+}
+
+// The history of the backup has gone on after the halt, so it may have logged any order up to the second halt.
+func TestBackupOfAHaltedGroupDoesNotDateALaterLoss(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	issueFirstCertificate(cluster, shard)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	waitForHaltStart(cluster)
+	restoreHalted := backUp(cluster.Replicas...)
+	recoverFromHalt(t, cluster, "rollback detected")
+	cluster.SkipTime(2 * clock.MaxOffset)
+	shard.Issue(1)
+	orders := shard.Finalize(1)
+	cluster.SkipTime(2 * time.Second) // notBefore counts seconds.
+	restoreHalted()
+	recoverFromHalt(t, cluster, "rollback detected")
+	shard.Submit(orders)
+	if shard.AwaitCertified(orders); orders[0].IsValid() {
+		t.Error("an order that the lost history may have logged is valid")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,4 +99,20 @@ func TestBlockAppliesToTheBacklog(t *testing.T) {
 		f.checkStatus(order, acme.StatusInvalid)
 	}
 	f.checkStatus(allowed, acme.StatusValid)
+}
+
+func TestSearchForABlockedEntryContinuesAfterAFullPage(t *testing.T) {
+	f := newFixture(t)
+	f.stalled = true
+	for index := range searchPageEntries {
+		f.finalize(f.createReadyOrder(fmt.Sprint("a", index, ".test")), "key")
+	}
+	order, _ := f.finalizeWithRealEntry("bank.test", mtc.Hash{})
+	reply := f.findBlockedEntry("bank.test", shardapi.Position{})
+	if reply.Order != nil || reply.Next == nil {
+		t.Fatalf("the first reply is %+v, expected only the next position", reply)
+	}
+	if reply = f.findBlockedEntry("bank.test", *reply.Next); reply.Order == nil || *reply.Order != order.ID {
+		t.Errorf("the second reply is %+v, expected order %s", reply, order.ID)
+	}
 }
