@@ -26,7 +26,7 @@ const (
 	// maxRuleWait keeps the backlog moving without a frontend, when no rule can change either.
 	maxRuleWait = 3 * time.Second
 	// searchPageEntries bounds the entries that one call of FindBlockedEntry reads.
-	searchPageEntries = 1 << 14
+	searchPageEntries = 1 << 13
 )
 
 // ruleProbes contains what the probes of frontends have said about the rules.
@@ -88,19 +88,28 @@ func (b entryBlocklist) containsEntry(issuance *shardapi.Issuance) bool {
 	return err != nil || b.blocklist.ContainsKey(entry.PublicKeyInfoHash) || b.blocklist.ContainsKey(issuance.AccountKeyHash) || b.blocklist.ContainsAny(names)
 }
 
-func (r *readScheduler) respondWithBlockedEntry(request *shardapi.BlockedEntryRequest, reply func(*shardapi.BlockedEntryReply, error)) error {
-	queueOrderRead(r, func(view *state.State, reader writebuffer.Reader) (*shardapi.BlockedEntryReply, error) {
+func (s *Shard) respondWithBlockedEntry(request *shardapi.BlockedEntryRequest, reply func(*shardapi.BlockedEntryReply, error)) error {
+	loggedEnds := make(map[uint16]uint64) // by epoch
+	if request.SkipsLogged && s.leader != nil {
+		for _, submitter := range s.leader.submitters {
+			// Without hasNext the sequencer may have lost these entries, but they would be sent again under the rules.
+			loggedEnds[submitter.next.Epoch] = max(loggedEnds[submitter.next.Epoch], submitter.next.Sequence)
+		}
+	}
+	queueOrderRead(&s.reads, func(view *state.State, reader writebuffer.Reader) (*shardapi.BlockedEntryReply, error) {
 		blocklist, _ := profile.NewBlocklist((&shardapi.RuleList{Rules: request.Rules}).ListBlocked()) // As in updateBlocklist, the valid rules apply.
-		return entryBlocklist{blocklist: blocklist}.searchBacklog(reader, view.GetMetadata().Streams, request.Start)
+		return entryBlocklist{blocklist: blocklist}.searchBacklog(reader, view.GetMetadata().Streams, request.Start, loggedEnds)
 	}, reply)
 	return nil
 }
 
-// searchBacklog reads the undecided entries of streams from start on, up to a blocked one or the end of a full page.
-func (b entryBlocklist) searchBacklog(reader writebuffer.Reader, streams []state.Stream, start shardapi.Position) (*shardapi.BlockedEntryReply, error) {
+// searchBacklog reads the undecided entries of streams from start and their loggedEnds on, up to a blocked one or the end of a full page.
+func (b entryBlocklist) searchBacklog(
+	reader writebuffer.Reader, streams []state.Stream, start shardapi.Position, loggedEnds map[uint16]uint64,
+) (*shardapi.BlockedEntryReply, error) {
 	result := new(shardapi.BlockedEntryReply)
 	for _, stream := range slices.SortedFunc(slices.Values(streams), func(a, b state.Stream) int { return cmp.Compare(a.Epoch, b.Epoch) }) {
-		first := stream.Certified
+		first := max(stream.Certified, loggedEnds[stream.Epoch])
 		if stream.Epoch == start.Epoch {
 			first = max(first, start.Sequence)
 		}

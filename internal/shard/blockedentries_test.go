@@ -116,3 +116,19 @@ func TestSearchForABlockedEntryContinuesAfterAFullPage(t *testing.T) {
 		t.Errorf("the second reply is %+v, expected order %s", reply, order.ID)
 	}
 }
+
+func TestSearchForABlockedEntryCanSkipOnlyThoseThatAreLogged(t *testing.T) {
+	f := newFixture(t)
+	f.withholdsOutcomes = true
+	logged, _ := f.finalizeWithRealEntry("a.bank.test", mtc.Hash{})
+	f.environment.Run(time.Second)
+	f.stalled = true
+	unlogged, _ := f.finalizeWithRealEntry("b.bank.test", mtc.Hash{})
+	f.environment.Run(20 * time.Second)
+	for index, expected := range []*shardapi.Order{logged, unlogged} {
+		request := &shardapi.BlockedEntryRequest{Rules: []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: "bank.test"}}, SkipsLogged: index == 1}
+		if reply := call(f, shardapi.FindBlockedEntry, request); reply.Order == nil || *reply.Order != expected.ID {
+			t.Errorf("with SkipsLogged %t the reply is %+v, expected order %s", request.SkipsLogged, reply, expected.ID)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (a *accountHandlers) register(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.GetRules, synchronizeAccountRead[rpc.Empty](s), respondOffLoop(&s.reads, readRules[rpc.Empty]))
 	registerHandler(s, mux, shardapi.StoreRules, synchronizeAccountWrite[*shardapi.StoreRulesRequest](s, state.CommandStoreRules),
 		respondOffLoop(&s.reads, readRules[shardapi.StoreRulesRequest]))
-	registerHandler(s, mux, shardapi.FindBlockedEntry, synchronizeAccountRead[shardapi.BlockedEntryRequest](s), s.reads.respondWithBlockedEntry)
+	registerHandler(s, mux, shardapi.FindBlockedEntry, synchronizeAccountRead[shardapi.BlockedEntryRequest](s), s.respondWithBlockedEntry)
 	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeAccountRead[shardapi.KeyRequest](s),
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return a.respondWithClaim(request.Thumbprint, reply)

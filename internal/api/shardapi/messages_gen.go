@@ -942,8 +942,8 @@ func (z *BlockedEntryReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedEntryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
 		o, err = z.Rules[za0001].MarshalMsg(o)
@@ -956,6 +956,7 @@ func (z *BlockedEntryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, z.Start.Epoch)
 	o = msgp.AppendUint64(o, z.Start.Sequence)
+	o = msgp.AppendBool(o, z.SkipsLogged)
 	return
 }
 
@@ -1023,6 +1024,14 @@ func (z *BlockedEntryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkipsLogged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipsLogged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1041,7 +1050,7 @@ func (z *BlockedEntryRequest) Msgsize() (s int) {
 	for za0001 := range z.Rules {
 		s += z.Rules[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint16Size + msgp.Uint64Size
+	s += 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

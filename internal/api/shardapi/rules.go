@@ -85,6 +85,8 @@ var FindBlockedEntry = rpc.NewMethod[BlockedEntryRequest, BlockedEntryReply](444
 type BlockedEntryRequest struct {
 	Rules []Rule
 	Start Position
+	// SkipsLogged omits the entries that the sequencer has acknowledged to this leader.
+	SkipsLogged bool
 }
 
 // BlockedEntryReply is empty at the end of the backlog.

@@ -178,8 +178,8 @@ func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]
 	return timeutil.Sleep(ctx, shardapi.WithholdTime)
 }
 
-// WaitForBlockedOrders returns once no order that rules block can become valid, provided that ChangeRules has added them. An entry that a
-// shard has sent earlier may be in the log, or on its way to a sequencer, so only its outcome shows that.
+// WaitForBlockedOrders waits for the outcome of the finalized orders that rules block, after ChangeRules has added them: a shard may have sent
+// their entries earlier. After RuleTimeout it succeeds if the sequencer has logged those that remain, where a search finds them.
 func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) error {
 	deadline := time.Now().Add(RuleTimeout)
 	err := v.callRuleShards(func(shard rpc.Caller) error {
@@ -193,15 +193,16 @@ func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) 
 			if reply.Order == nil {
 				continue
 			}
-			if time.Now().After(deadline) {
+			if request.SkipsLogged {
 				return fmt.Errorf("order %s waits for the sequencer or the mirrors", reply.Order)
 			}
 			_ = timeutil.Sleep(ctx, blockedEntryInterval)
+			request.SkipsLogged = time.Now().After(deadline)
 		}
 		return ctx.Err()
 	})
 	if err != nil {
-		return fmt.Errorf("the block is stored and applies to later orders, but an order that was finalized before it may still be certified; "+
+		return fmt.Errorf("the block is stored and applies to later orders, but an order that was finalized before it may still be logged; "+
 			"repeat the command until it succeeds, and then search for certificates to revoke: %w", err)
 	}
 	return nil

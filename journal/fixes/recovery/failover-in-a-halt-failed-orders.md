@@ -12,4 +12,4 @@ and logged further orders. Those would get a second leaf, whereas now they only 
 
 **Cost.** One more command for each halt.
 
-**Tests.** `TestLeaderChangeDuringAHaltFailsNoLaterOrder`, and `TestKnownIssueRestartOfAllReplicasDuringAHaltFailsLaterOrders` for what remains.
+**Tests.** `TestLeaderChangeDuringAHaltFailsNoLaterOrder`, `TestLossOfTwoLogsFailsNoLaterOrderOfTheHalt`, `TestBackupOfAHaltedGroupDoesNotDateALaterLoss`, and `TestKnownIssueRestartOfAllReplicasDuringAHaltFailsLaterOrders` for what remains.
