@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/mtc"
 )
 
 // uploadConcurrency bounds the segments that Offload uploads at once.
@@ -67,7 +68,7 @@ func (a *archiver) offload(ctx context.Context, localBytes int64, pinnedSizes []
 	for _, number := range numbers {
 		group.Go(func() error {
 			if len(pinnedSizes) > 0 && (number+1)<<a.segments.height > slices.Max(pinnedSizes) {
-				if hasOther, err := a.hasOtherObject(number); hasOther || err != nil {
+				if hasOther, err := a.hasOtherObject(ctx, number); hasOther || err != nil {
 					return err
 				}
 			}
@@ -79,16 +80,31 @@ func (a *archiver) offload(ctx context.Context, localBytes int64, pinnedSizes []
 }
 
 // hasOtherObject reports whether the archive has an object for segment number with another root than the store's.
-func (a *archiver) hasOtherObject(number uint64) (bool, error) {
-	root, err := readSegmentRoot(func(number uint64, buffer []byte, offset int64) error {
-		return a.segments.files.archive.ReadAt(formatSegmentName(number), buffer, offset)
-	}, segmentLayout{a.segments.height}, number)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
+func (a *archiver) hasOtherObject(ctx context.Context, number uint64) (bool, error) {
+	readRoot := func() (mtc.Hash, error) {
+		return readSegmentRoot(func(number uint64, buffer []byte, offset int64) error {
+			return a.segments.files.archive.ReadAt(formatSegmentName(number), buffer, offset)
+		}, segmentLayout{a.segments.height}, number)
+	}
+	root, err := readRoot()
+	if errors.Is(err, fs.ErrPermission) && a.deniesOnlyMissingObjects(ctx) {
+		if root, err = readRoot(); errors.Is(err, fs.ErrPermission) { // The first denial may have been that of an outage.
+			return false, nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, ErrCorrupt) {
 		return false, nil
 	} else if err != nil {
 		return false, fmt.Errorf("archive segment %d: %w", number, err)
 	}
 	return root != a.segments.getRoots()[number], nil
+}
+
+// deniesOnlyMissingObjects reports whether the archive permits reads, but not listings. lowerArchivedCount has then created its record.
+func (a *archiver) deniesOnlyMissingObjects(ctx context.Context) bool {
+	const unusedName = "unused"
+	archive := a.segments.files.archive
+	return errors.Is(archive.ReadAt(unusedName, make([]byte, 1), 0), fs.ErrPermission) && archive.Probe(ctx, minimumObjectName) == nil
 }
 
 // IsRootArchived reports whether Root may wait for the archive at size.

@@ -88,10 +88,15 @@ func (a *archiver) writeArchivedCount(ctx context.Context, count uint64) error {
 }
 
 // lowerArchivedCount precedes the upload of segment number, which an earlier store of the node may have pruned under another policy.
+// The disk needs the upload, so a record that cannot be read is replaced by what this store has pruned itself.
 func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error {
 	recordedCount, err := a.readArchivedCount()
-	if err != nil || recordedCount <= number {
-		return nil //nolint:nilerr // The disk needs the upload, and findMinimum prunes no stored segment for an outdated record.
+	if err != nil {
+		if number, _ = a.segments.getSealedRange(); number <= a.segments.retention.get().firstStoredSegment {
+			number = 0
+		}
+	} else if recordedCount <= number {
+		return nil
 	}
 	return a.writeArchivedCount(ctx, number)
 }

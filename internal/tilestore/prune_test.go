@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -221,7 +222,7 @@ func (a *unreadableArchive) ReadAt(name string, buffer []byte, offset int64) err
 	return a.memoryArchive.ReadAt(name, buffer, offset)
 }
 
-func TestKnownIssueFailedReadKeepsAnOutdatedArchivedMinimum(t *testing.T) {
+func TestFailedReadKeepsNoOutdatedArchivedMinimum(t *testing.T) {
 	log := newReferenceLog(4 * testSegmentSize)
 	options, objects := getArchiveOptions(vfs.NewMem())
 	testutil.RequireNoError(t, createStore(t, options, log).Prune(t.Context(), 3*testSegmentSize))
@@ -234,11 +235,56 @@ func TestKnownIssueFailedReadKeepsAnOutdatedArchivedMinimum(t *testing.T) {
 	for number := range uint64(3) {
 		delete(objects.objects, formatSegmentName(number))
 	}
-	var violation error
 	if index := testutil.Must(store.FindArchivedMinimum()); index != 0 {
-		violation = fmt.Errorf("%d retained segments count as pruned", index/testSegmentSize)
+		t.Errorf("%d retained segments count as pruned", index/testSegmentSize)
 	}
-	testutil.ExpectFailure(t, violation, "3 retained segments count as pruned")
+}
+
+func TestFailedReadKeepsWhatTheStoreHasPruned(t *testing.T) {
+	options, objects := getArchiveOptions(vfs.NewMem())
+	archive := &unreadableArchive{memoryArchive: objects}
+	options.Archive = archive
+	store := createStore(t, options, newReferenceLog(4*testSegmentSize))
+	testutil.RequireNoError(t, store.Prune(t.Context(), 2*testSegmentSize))
+	archive.isFailing = true
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
+	archive.isFailing = false
+	if count := testutil.Must(store.archiver.readArchivedCount()); count != 2 {
+		t.Errorf("the record has %d segments, expected 2", count)
+	}
+}
+
+// denyingArchive denies the reads of the names that begin with deniedPrefix, and accepts every write.
+type denyingArchive struct {
+	*memoryArchive
+	deniedPrefix string
+}
+
+func (a denyingArchive) ReadAt(name string, buffer []byte, offset int64) error {
+	if strings.HasPrefix(name, a.deniedPrefix) {
+		return fs.ErrPermission
+	}
+	return a.memoryArchive.ReadAt(name, buffer, offset)
+}
+
+func (a denyingArchive) Probe(_ context.Context, name string) error {
+	return a.ReadAt(name, make([]byte, 1), 0)
+}
+
+func TestDeniedReadReplacesNoObjectOfAnotherBranch(t *testing.T) {
+	name := formatSegmentName(0)
+	for _, deniedPrefix := range []string{"", name} {
+		options, archive := getArchiveOptions(vfs.NewMem())
+		testutil.RequireNoError(t, createStore(t, options, newReferenceLog(testSegmentSize)).Offload(t.Context(), 0))
+		original := slices.Clone(archive.objects[name])
+		options.FS, options.Archive = vfs.NewMem(), denyingArchive{archive, deniedPrefix}
+		store, forked := openStore(t, options), slices.Repeat([][]byte{[]byte("forked")}, testSegmentSize)
+		testutil.RequireNoError(t, errors.Join(store.Append(0, forked, HashEntries(forked)), store.Sync()))
+		err := store.Offload(t.Context(), 0, 0)
+		if isKept := slices.Equal(archive.objects[name], original); !isKept || !errors.Is(err, fs.ErrPermission) {
+			t.Errorf("with the denied prefix %q, the object is kept: %v, and the error is %v", deniedPrefix, isKept, err)
+		}
+	}
 }
 
 func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {

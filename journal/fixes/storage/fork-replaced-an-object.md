@@ -7,5 +7,7 @@
 - **Rejected.** Offloading only published segments: a mirror whose disk is smaller than the log could never catch up.
 - **Failed attempt.** Any error of that read, or of the bucket's record of pruning, first ended the offload. An independent test showed that a bucket without the permission to list, which denies
   the reads of missing objects, then got no segment (`TestOffloadNeedsNoPermissionToList`).
+- **A second case,** found by reading and then reproduced: every 403 counted as a missing object, so a bucket that denied reads and accepted writes lost the object. A 403 now counts only if
+  an unused name gets one too, and `pruned` is readable (`TestDeniedReadReplacesNoObjectOfAnotherBranch`). Without the permission to list, a denial of that one object still looks the same.
 - **Cost.** One range request for each segment that is offloaded during a catch-up.
 - **Test.** `TestUnpublishedSegmentReplacesNoObjectOfAnotherBranch`.
