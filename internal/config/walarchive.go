@@ -150,12 +150,16 @@ func (c *Cluster) CountReplicasOnHost(machine Machine) (count int) {
 	return count
 }
 
+// maxArchiveLatency bounds max_latency. An order waits for about 25 appends in sequence.
+const maxArchiveLatency = 700 * time.Millisecond
+
 func checkWALArchives(problems *checker, c *Cluster) {
 	groups := c.ListGroups()
 	owners := map[string]string{} // the key of the entry of each group, and of the default entry under ""
 	for index, archive := range c.WALArchives {
 		key := fmt.Sprintf("wal_archives[%d]", index+1)
-		problems.require(archive.MaxLatency.Duration >= 0, key+".max_latency", archive.MaxLatency.String(), "a positive duration")
+		problems.require(archive.MaxLatency.Duration >= 0 && archive.MaxLatency.Duration <= maxArchiveLatency, key+".max_latency", archive.MaxLatency.String(),
+			fmt.Sprintf("a positive duration of at most %v, because orders time out if each commit takes longer", maxArchiveLatency))
 		switch isBucket := archive.S3 != (Bucket{}); {
 		case isBucket && archive.Machine == Machine{}:
 			archive.S3.check(problems, key+".s3")

@@ -47,6 +47,7 @@ func TestInvalidWALArchivesAreNamed(t *testing.T) {
 		`wal_archives[1].groups = "shard-2"`:       {exampleBucket + "\ngroups = ['shard-2']", exampleArchiveAddress},
 		"that wal_archives[1] does not name too":   {exampleBucket + "\ngroups = ['sequencer']", exampleArchiveAddress + "\ngroups = ['sequencer', 'shard-1']"},
 		`wal_archives[1].s3.bucket = "A"`:          {strings.Replace(exampleBucket, `"archive"`, `"A"`, 1)},
+		"at most 700ms":                            {exampleArchiveAddress + "\nmax_latency = '701ms'"},
 		"sequencer-1 has the same address":         {`address = "node1.ca.example.com:7400"`},
 	} {
 		_, err := parseWithArchives(t, entries...)

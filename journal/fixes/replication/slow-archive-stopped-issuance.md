@@ -9,6 +9,9 @@
 
 **Cost.** A store whose appends usually take over 250 ms stays suspended, so it is no complete backup, unless the operator raises `max_latency`. The leader probes it with up to 4 empty entries a second.
 
+An independent test (model-labelled) then stalled orders with a `max_latency` of 1 s, so the cluster file allows at most 700 ms. A suspended archive needs nothing to stay nearly current: with appends of 0.3 to 8 s,
+a restore loses only the commands of the last two (`TestSlowArchiveIsMissingOnlyTheCommandsOfTwoAppends`).
+
 **Side effect.** The changed timing showed that a leader waited 0.2 s before it acted on corruption, and forgot it if its term ended meanwhile. It now acts at once.
 
 **Tests.** `TestSlowArchiveIsSuspendedUntilItIsFast`, `TestModerateLatencyAndSingleStallsCauseNoSuspension`.
