@@ -43,6 +43,8 @@ type Target struct {
 	ExpiredSize   uint64 // where the first needed batch record starts
 	// MayHaveLaterDeletions tells CheckBatches that ExpiredSize is only a lower bound.
 	MayHaveLaterDeletions bool
+	// ReplacementStarts has the indexes from which restores have replaced the batch records. A copy deletes the stored ones from there.
+	ReplacementStarts []uint64
 }
 
 // ListTargets returns what a reader with heads must store.

@@ -1,6 +1,11 @@
 package logstore
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"heliotrope.example/mtca/internal/durablefile"
+)
 
 // A sequencer replica can store batch records beyond its applied state: those of entries that it will apply again, of a snapshot
 // that it has not installed, or of a history that its group has lost. They are valid for the log's entries, so no check tells
@@ -18,10 +23,25 @@ func (s *Store) getCommittedEnd(log *Log) uint64 {
 //
 // Recovery: a crash may restore the records. The copy overwrites them up to target, and the state machine compares the later ones.
 func (s *Store) deleteUncommittedBatches(log *Log, target Target) error {
-	if start := max(s.getCommittedEnd(log), target.ExpiredSize); start < log.Batches.End() {
+	end := slices.Min(append([]uint64{s.getCommittedEnd(log)}, target.ReplacementStarts...))
+	if start := max(end, target.ExpiredSize); start < log.Batches.End() {
 		return log.Batches.DeleteFrom(log.Batches.skipMissingFile(start))
 	}
 	return nil
+}
+
+// RenameBatches appends suffix to the batch directories of a store that is not open, so that its owner copies all records again.
+func RenameBatches(options Options, suffix string) error {
+	fs := options.Tiles.FS
+	for number := uint16(1); ; number++ {
+		directory := fs.PathJoin(options.Tiles.Directory, formatLogDirectory(number))
+		if durablefile.IsMissing(fs, directory) {
+			return nil
+		}
+		if err := durablefile.RenameWithSuffix(fs, fs.PathJoin(directory, batchDirectoryName), suffix); err != nil {
+			return err
+		}
+	}
 }
 
 // skipMissingFile returns the first index from index on that is not in a missing file.

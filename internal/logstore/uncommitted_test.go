@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,19 +42,24 @@ func TestSnapshotReplacesUncommittedBatchRecords(t *testing.T) {
 	}
 }
 
-// The replica has applied the record [4, 8), and has missed the restore that replaced it. The copy notices a replacement
-// only if the replica's certified size is no boundary of the source's records.
-func TestKnownIssueSnapshotKeepsBatchRecordsThatARestoreReplaced(t *testing.T) {
+// The replica has applied the record [4, 8), and has missed the restore that replaced it.
+func TestSnapshotDeletesBatchRecordsThatARestoreReplaced(t *testing.T) {
 	source, sourceLog := openStore(t, vfs.NewMem())
 	target := extendLog(t, sourceLog, "entry", 6)
-	store, log, applied := openStoreWithLostRecord(t)
-	store.options.GetCertifiedSize = func(uint16) uint64 { return applied.CertifiedSize }
-	testutil.RequireNoError(t, copyTarget(source, store, target))
-	var violation error
-	if stored, expected := testutil.Must(log.Batches.Read(4)), testutil.Must(sourceLog.Batches.Read(4)); stored.End != expected.End {
-		violation = fmt.Errorf("the record at index 4 ends at %d, expected %d", stored.End, expected.End)
+	target.ReplacementStarts = []uint64{4}
+	archive, _ := newWALArchive(t)
+	snapshot := exportTargets(t, archive, source, 0, target)
+	for name, install := range map[string]func(*Store) error{
+		"peer":    func(store *Store) error { return copyTarget(source, store, target) },
+		"archive": func(store *Store) error { return importTargets(snapshot, store, target) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, log, applied := openStoreWithLostRecord(t)
+			store.options.GetCertifiedSize = func(uint16) uint64 { return applied.CertifiedSize }
+			testutil.RequireNoError(t, install(store))
+			checkBatches(t, log, 0, target.CertifiedSize)
+		})
 	}
-	testutil.ExpectFailure(t, violation, "the record at index 4 ends at 8, expected 6")
 }
 
 func TestUncommittedBatchRecordsAreNotServed(t *testing.T) {

@@ -60,6 +60,12 @@ type ExternalState interface {
 	RenameExternal(suffix string) error
 }
 
+// UnverifiableState is an ExternalState of which Load cannot tell whether a lost history has written it.
+type UnverifiableState interface {
+	// RenameUnverifiable is RenameExternal for that part. It precedes the replacement of a corrupt state database.
+	RenameUnverifiable(suffix string) error
+}
+
 // ArchivedState is implemented by an ExternalState, whose data the snapshots in the archive must contain too.
 type ArchivedState interface {
 	// ExportExternal adds the external state that state refers to. It runs off the loop, concurrently with Apply.

@@ -51,6 +51,9 @@ func (r *Replica) ListPeers() []rpc.Caller {
 	return callers
 }
 
+// GetPeer returns the caller of the replica id, or nil.
+func (r *Replica) GetPeer(id uint64) rpc.Caller { return r.config.Peers[id] }
+
 // voterSet decides who votes, and keeps the Raft node's configuration equal to that. It is the only writer of
 // session.hardState.Membership, which is stored in one record with the term and the vote.
 type voterSet struct {

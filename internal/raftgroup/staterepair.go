@@ -91,8 +91,16 @@ func (rec *recovery) replaceCorruptState(s *session, d *download) {
 		s.downloads.fail(errors.New("the source has lost the state that it reported"))
 		return
 	}
-	rec.unusable = nil
 	suffix := durablefile.MakeSupersededSuffix(s.config.Loop.Now())
+	// The new state skips entries, so nothing would compare their effects with what a lost history has left in the external state.
+	starts := d.applied.Lineage
+	if external, ok := s.config.StateMachine.(UnverifiableState); ok && len(starts) > 0 && starts[len(starts)-1].Term > s.log.Base.Term {
+		if err := external.RenameUnverifiable(suffix); err != nil {
+			s.downloads.fail(err)
+			return
+		}
+	}
+	rec.unusable = nil
 	s.runWork(func() error {
 		if err := durablefile.RenameWithSuffix(s.config.FS, s.disk.corruptStatePath, suffix); err != nil {
 			return err

@@ -30,7 +30,7 @@ func (a raftAdapter) ExportExternal(ctx context.Context, database pebble.Reader,
 // ImportExternal implements raftgroup.ArchivedState. The copy is verified against the roots in database.
 func (a raftAdapter) ImportExternal(source *walarchive.Snapshot, database pebble.Reader, done func(error)) {
 	a.cancelDownload()
-	targets, end, err := a.machine.ReadTargets(database)
+	targets, end, err := a.readCopyTargets(database)
 	if err == nil {
 		err = a.linkInitialLog()
 	}

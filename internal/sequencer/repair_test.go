@@ -2,7 +2,6 @@ package sequencer_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -32,7 +31,7 @@ func TestReplicaWithoutPeersRepairsFromAReader(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStateRepairKeepsABatchRecordOfALostHistory(t *testing.T) {
+func TestStateRepairKeepsNoBatchRecordOfALostHistory(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(1)
 	waitForReplicas(cluster, 1)
@@ -58,9 +57,7 @@ func TestKnownIssueStateRepairKeepsABatchRecordOfALostHistory(t *testing.T) {
 	cluster.WaitUntil("the replica has the peer's state", func() bool { return replica.Status().CertifiedSize == 2 })
 	sequencertest.StartNodes(cluster.Replicas[2])
 	waitForReplicas(cluster, 2)
-	var violation error
 	if stored := testutil.Must(replica.GetSequencer().Store().GetLog(1).Batches.Read(1)); stored.IsAbandoned {
-		violation = fmt.Errorf("the repaired replica has the uncommitted record [%d, %d)", stored.Start, stored.End)
+		t.Errorf("the repaired replica has the uncommitted record [%d, %d)", stored.Start, stored.End)
 	}
-	testutil.ExpectFailure(t, violation, `the repaired replica has the uncommitted record \[1, 2\)`)
 }

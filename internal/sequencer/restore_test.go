@@ -358,8 +358,9 @@ func TestRestoreReadsFromEveryReader(t *testing.T) {
 	cluster.CheckCertificates(order)
 }
 
-func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
+// rollBackToOtherBoundaries leaves the replicas with the batch record [1, 2), and the readers with [1, 3).
+func rollBackToOtherBoundaries(t *testing.T, options sequencertest.Options) (*sequencertest.Cluster, *sequencertest.Shard) {
+	cluster, shard := startCluster(t, options)
 	shard.Issue(1)
 	cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
 	restoreEarlier := snapshotReplicas(cluster, 1)
@@ -372,8 +373,30 @@ func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
 	sequencertest.StartNodes(cluster.Readers...)
 	recoverFromHalt(t, cluster, "rollback detected")
 	cluster.WaitForCheckpoint(1, 3, cluster.Readers...) // with one record for indexes 1 and 2
-
 	restoreLater()
+	return cluster, shard
+}
+
+func TestReplicaThatSkipsARestoreReplacesItsBatchRecords(t *testing.T) {
+	cluster, shard := rollBackToOtherBoundaries(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.Raft.Limits.SegmentBytes, config.Raft.Limits.RetainedLogBytes, config.Raft.Limits.PeerRetentionTime = 4<<10, 4<<10, time.Nanosecond
+	}})
+	waitForHalt(t, cluster, "rollback detected")
+	replica := cluster.Replicas[0]
+	rollBack := backUp(replica)
+	recoverFromHalt(t, cluster, "rollback detected")
+	for range 30 {
+		shard.Issue(30)
+	}
+	rollBack()
+	cluster.WaitUntil("the replica has the second log", func() bool { return replica.Status().LogNumber == 2 })
+	if stored := testutil.Must(replica.GetSequencer().Store().GetLog(1).Batches.Read(1)); stored.End != 3 {
+		t.Errorf("the record at index 1 ends at %d, expected 3", stored.End)
+	}
+}
+
+func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
+	cluster, shard := rollBackToOtherBoundaries(t, sequencertest.Options{})
 	recoverFromHalt(t, cluster, "rollback detected")
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 	backUp(cluster.Replicas...)

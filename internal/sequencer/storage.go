@@ -58,10 +58,10 @@ func (a raftAdapter) SyncExternal() error {
 }
 
 // FetchExternal copies entries and batch records outside Raft. Any peer may be the source, because
-// the copy is verified against the roots in snapshot.
-func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(error)) {
+// the copy is verified against the roots in snapshot. Only after a replacement of records may a lagging peer have others.
+func (a raftAdapter) FetchExternal(sourceID uint64, snapshot pebble.Reader, done func(error)) {
 	a.cancelDownload()
-	targets, end, err := a.machine.ReadTargets(snapshot)
+	targets, end, err := a.readCopyTargets(snapshot)
 	if err == nil {
 		err = a.machine.RecordCopiedEnd(end)
 	}
@@ -69,7 +69,12 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 		a.loop.Post(func() { done(err) })
 		return
 	}
-	download := a.newCopier(a.replica.ListPeers())
+	sources := a.replica.ListPeers()
+	source := a.replica.GetPeer(sourceID)
+	if source != nil && slices.ContainsFunc(targets, func(target logstore.Target) bool { return len(target.ReplacementStarts) > 0 }) {
+		sources = []rpc.Caller{source}
+	}
+	download := a.newCopier(sources)
 	a.download = download
 	download.Copy(targets, func(err error) {
 		if a.download != download {
@@ -81,6 +86,26 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 		}
 		done(classifyStoreError(err))
 	})
+}
+
+// readCopyTargets is state.Machine.ReadTargets without the replacements of batch records that the replica has applied.
+func (a raftAdapter) readCopyTargets(snapshot pebble.Reader) (targets []logstore.Target, end mtc.Serial, err error) {
+	targets, end, err = a.machine.ReadTargets(snapshot)
+	if applied := a.appliedTargets.Load(); applied != nil {
+		for i := range min(len(targets), len(*applied)) {
+			starts := targets[i].ReplacementStarts
+			targets[i].ReplacementStarts = starts[min(len(starts), len((*applied)[i].ReplacementStarts)):]
+		}
+	}
+	return targets, end, err
+}
+
+// RenameUnverifiable implements raftgroup.UnverifiableState. Load verifies the entries, but no root covers the batch records.
+func (a raftAdapter) RenameUnverifiable(suffix string) error {
+	if err := a.closeStore(); err != nil {
+		a.logger.Warn("closing the log store failed", "error", err)
+	}
+	return logstore.RenameBatches(logstore.Options{Tiles: a.config.Tiles}, suffix)
 }
 
 func (a raftAdapter) DiscardExternal() error {

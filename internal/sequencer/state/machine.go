@@ -118,7 +118,9 @@ func (m *Machine) readSummary(database pebble.Reader) (*summary, error) {
 func (s *summary) listTargets() []logstore.Target {
 	targets := make([]logstore.Target, len(s.Logs))
 	for i, log := range s.Logs {
-		targets[i] = logstore.Target{Size: log.Size, Root: log.Root, CertifiedSize: log.CertifiedSize, ExpiredSize: log.ExpiredSize}
+		targets[i] = logstore.Target{
+			Size: log.Size, Root: log.Root, CertifiedSize: log.CertifiedSize, ExpiredSize: log.ExpiredSize, ReplacementStarts: log.ReplacementStarts,
+		}
 	}
 	return targets
 }

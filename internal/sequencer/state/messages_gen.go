@@ -1175,8 +1175,8 @@ func (z *KeyScanResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Log) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o, err = z.Seal.MarshalMsg(o)
@@ -1203,6 +1203,10 @@ func (z *Log) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsClosedAfterHalt)
 	o = msgp.AppendInt(o, z.ShardCount)
 	o = msgp.AppendUint64(o, uint64(z.IssuedEnd))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacementStarts)))
+	for za0002 := range z.ReplacementStarts {
+		o = msgp.AppendUint64(o, z.ReplacementStarts[za0002])
+	}
 	return
 }
 
@@ -1365,6 +1369,27 @@ func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacementStarts")
+			return
+		}
+		if cap(z.ReplacementStarts) >= int(zb0004) {
+			z.ReplacementStarts = (z.ReplacementStarts)[:zb0004]
+		} else {
+			z.ReplacementStarts = make([]uint64, zb0004)
+		}
+		for za0002 := range z.ReplacementStarts {
+			z.ReplacementStarts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacementStarts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1379,7 +1404,7 @@ func (z *Log) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Log) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.EventEnd.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.EventEnd.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ReplacementStarts) * (msgp.Uint64Size))
 	return
 }
 

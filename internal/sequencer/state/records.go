@@ -184,6 +184,8 @@ type Log struct {
 	ShardCount int
 	// IssuedEnd is that of the sequencerapi.NextLogRequest that closed the log after a halt, or 0.
 	IssuedEnd mtc.Serial
+	// ReplacementStarts has, for each restore that has replaced batch records, the start of the first.
+	ReplacementStarts []uint64
 }
 
 // GetRevocationStart returns the index below which the revocations are deleted.

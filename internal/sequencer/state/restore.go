@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -73,6 +74,7 @@ func (m restorer) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 	if log := m.getCurrentLog(); len(step.Batches) > 0 && step.ReplacedCertifiedSize == log.CertifiedSize && step.Batches[0].Start < log.CertifiedSize {
 		// Recovery: a replica that crashes before it has the new records copies them from another.
 		log.CertifiedSize = step.Batches[0].Start
+		log.ReplacementStarts = append(slices.Clip(log.ReplacementStarts), log.CertifiedSize)
 		if err := m.getCurrentStore().Batches.DeleteFrom(log.CertifiedSize); err != nil {
 			return err
 		}
