@@ -304,7 +304,8 @@ func (a *archiver) listHead() {
 		return err
 	}, func() {
 		// The store responds, and may have another writer's head. Each head delays a suspension once.
-		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < a.firstIndex
+		// The log may have other entries than the archive beyond the applied one, and a copy that has served has appended twice.
+		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < min(a.firstIndex, s.applied.Position.Index+2)
 		if !isInLog && !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
 			s.writerFence.waitTicks = comparisonTicks
 		}
@@ -314,9 +315,14 @@ func (a *archiver) listHead() {
 
 func (a *archiver) readHead() {
 	s := a.session
-	head, listPauseCount := a.listedHead, a.callPauseCount
+	head, known, listPauseCount := a.listedHead, a.head, a.callPauseCount
+	isKnown := head.Generation != 0 && head.HasSameName(known) && head.Incarnation == known.Incarnation && !known.IsCorrupt
 	a.callArchive(func(ctx context.Context) (err error) {
-		head, err = a.archive.ReadHead(ctx, head)
+		if !isKnown {
+			head, err = a.archive.ReadHead(ctx, head)
+		} else if head, err = s.config.Archive.ReadHead(ctx, head); isReadError(err) {
+			head, err = known, nil // Objects are immutable, so a failed read need not stop the appends.
+		}
 		return err
 	}, func() {
 		s.archiveHealth.isReachable = true

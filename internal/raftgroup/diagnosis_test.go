@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
@@ -140,6 +142,25 @@ func TestDiscardDependsOnTheCauseOfTheFailure(t *testing.T) {
 		g.Run(20 * time.Second)
 		requireErrorIs(t, g.discardEntriesAfter(leader, lastIndex), expected)
 	}
+}
+
+func TestNonVoterSurvivesAHeartbeatOfALostLeader(t *testing.T) {
+	g := newTestGroup(t, 5)
+	for _, member := range g.members {
+		member.file = groupFile{5, 3}
+		member.Start()
+	}
+	g.commit(5)
+	g.Run(time.Second)
+	s := g.members[4].replica.session
+	heartbeat := message{Type: int32(raftpb.MsgHeartbeat), Term: s.hardState.Term + 1, Commit: s.tail.last.Index + 5}
+	s.post(func() {
+		s.transport.receive(&envelope{Address: address{From: 1, To: 5}, Messages: []message{heartbeat}, Lineage: s.tail.lineage})
+	})
+	if g.Run(tickInterval); s.detached {
+		t.Errorf("the replica has halted: %+v", g.members[4].replica.Status())
+	}
+	g.commit(1)
 }
 
 func TestLateNonVoterStartsNoHistoryAfterAnOverride(t *testing.T) {

@@ -61,6 +61,9 @@ type replayRun struct {
 	head walarchive.Head
 	// generation is that of head, unless an operator has given it up for an earlier one.
 	generation uint64
+	// If readError is not nil, head is only a predecessor of the archive's, unreadableHead.
+	readError      error
+	unreadableHead walarchive.Head
 }
 
 type replayResult struct {
@@ -131,6 +134,9 @@ func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
 	}
 	hasTimedOut := s.archiveHealth.failedTicks >= archiveStartTicks ||
 		p.readError != nil && s.config.Loop.Monotonic()-p.stallTime >= archiveStartTicks*tickInterval
+	if isReadError(s.archiveHealth.lastError) && s.restart.overridden && p.isLocating {
+		return false // The override may replay more of the objects before the head.
+	}
 	// Only the archive can tell a new group from one that has lost every disk.
 	return p.result != nil || hasTimedOut && (summary.hasEntries || s.restart.overridden)
 }
@@ -192,21 +198,28 @@ func (p *replayer) compareWithArchive() {
 		return
 	}
 	p.isLocating, p.isHeadOutdated = true, false
-	var head walarchive.Head
-	startTime := s.config.Loop.Monotonic()
+	var head, intact walarchive.Head
+	startTime, hasLeader := s.config.Loop.Monotonic(), s.leaderID != raft.None && !p.isRollback
 	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) (err error) {
-		head, err = s.config.Archive.FindHead(ctx)
+		if head, err = s.config.Archive.FindHead(ctx); head.Generation != 0 && (err != nil || head.IsCorrupt) && !hasLeader {
+			intact = findIntactHead(ctx, s.config.Archive, head)
+		}
 		return err
 	}, func(err error) {
 		p.isLocating, p.waitTicks = false, archiveRetryTicks
+		isJoining := s.restart.hasMinimumPosition && s.node == nil
+		mayReplay := !isJoining && !s.downloads.isBusy() && (s.leaderID == raft.None || p.isRollback)
 		if err != nil {
 			health.lastError, health.cause, health.isReachable = err, err.Error(), false
+			if mayReplay && head.Generation != 0 {
+				p.replayBeforeUnreadableHead(head, intact, err)
+			}
 			return
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
 		health.hasSlowReads = s.config.Loop.Monotonic()-startTime > 2*s.config.Limits.MaxArchiveLatency // FindHead makes two calls.
-		switch isJoining := s.restart.hasMinimumPosition && s.node == nil; {
-		case isJoining || s.downloads.isBusy() || s.leaderID != raft.None && !p.isRollback:
+		switch {
+		case !mayReplay:
 		case head.Generation != 0 && head == s.replica.recovery.supersededHead && !p.isRollback:
 			p.recordReplayResult(head, "the archive has a history that an operator has given up")
 		case !p.isRollback && p.isOverrideUnarchived(head):
@@ -214,9 +227,44 @@ func (p *replayer) compareWithArchive() {
 		case !p.isRollback && !s.writes.isBusy && p.hasArchiveHead(head):
 			p.recordReplayResult(head, "")
 		default:
+			p.rememberHead(intact)
 			p.startReplay(head)
 		}
 	})
+}
+
+// findIntactHead returns the newest entry of head's generation that an intact object authenticates, or the zero Head.
+func findIntactHead(ctx context.Context, archive *walarchive.Archive, head walarchive.Head) walarchive.Head {
+	if intact := archive.FindIntactPredecessor(ctx, head); intact.Generation != 0 {
+		return intact
+	}
+	if snapshot, _ := archive.FindSnapshot(ctx); snapshot != nil && snapshot.Generation == head.Generation {
+		if applied, err := rpc.Decode[appliedRecord](snapshot.Metadata); err == nil {
+			last := wal.EntryID{Term: applied.Position.Term, Index: applied.Position.Index, Checksum: applied.Checksum}
+			return walarchive.Head{Generation: head.Generation, Last: last, IsSuspended: !applied.Archive.IsActive}
+		}
+	}
+	return walarchive.Head{}
+}
+
+// replayBeforeUnreadableHead remembers a head that the store lists but does not return, and replays the archive up to intact.
+// The group then waits for that head, and an override gives up only the entries after intact.
+func (p *replayer) replayBeforeUnreadableHead(listed, intact walarchive.Head, readError error) {
+	s := p.session
+	listed.IsCorrupt = true
+	if s.writes.isBusy || listed.HasSameName(s.replica.recovery.supersededHead) || p.isOverrideUnarchived(listed) {
+		return
+	}
+	if p.rememberHead(listed); !p.hasArchiveHead(intact) && s.isHeadMissing(describeHead(intact)) {
+		p.startRun(&replayRun{head: intact, generation: intact.Generation, unreadableHead: listed, readError: readError})
+	}
+}
+
+// rememberHead records head if the replica is missing it, and tells the peers before they elect a leader.
+func (p *replayer) rememberHead(head walarchive.Head) {
+	if s := p.session; !p.hasArchiveHead(head) && s.recordMissingHead(describeHead(head)) {
+		s.replica.peers.callAll(methodReport, func(map[uint64]*report) {}) // The request has it.
+	}
 }
 
 // isOverrideUnarchived reports whether the replica has joined with an override that no generation of the archive follows yet.
@@ -227,14 +275,15 @@ func (p *replayer) isOverrideUnarchived(head walarchive.Head) bool {
 }
 
 func (p *replayer) startReplay(head walarchive.Head) {
+	p.startRun(&replayRun{head: head, generation: head.Generation})
+}
+
+func (p *replayer) startRun(run *replayRun) {
 	s := p.session
-	run := &replayRun{head: head, generation: head.Generation}
 	p.run = run
 	s.downloads.abort() // A complete one waits for a leader, which may not come.
 	s.stopNode(func() {
-		if !p.hasArchiveHead(head) && s.recordMissingHead(describeHead(head)) {
-			s.replica.peers.callAll(methodReport, func(map[uint64]*report) {}) // The request tells them, before they elect a leader.
-		}
+		p.rememberHead(run.head)
 		p.continueReplay(run)
 	})
 }
@@ -290,6 +339,10 @@ func (p *replayer) finishReplay(run *replayRun, err error) {
 	p.run = nil
 	if run.head.IsCorrupt && !p.hasArchiveHead(run.head) {
 		s.recordMissingHead(describeHead(run.head)) // The replay may have reached its generation.
+	}
+	if run.readError != nil {
+		p.rememberHead(run.unreadableHead)
+		err = run.readError // Whatever this replay has found, the head may still become readable.
 	}
 	switch {
 	case err == nil:

@@ -2,11 +2,13 @@ package raftgroup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/walarchive"
 )
 
@@ -83,6 +85,96 @@ func TestUnreadableObjectOfAnUnknownGenerationIsNotRemembered(t *testing.T) {
 	g.waitUntil(30*time.Second, "a replica reports the object", func() bool { return g.findAdvisingMember() != nil })
 	g.archive.ReplaceStore(backup)
 	g.restoreDisks(g.cloneDisks()...)
+	g.checkConvergence()
+}
+
+// startGroupWithLaterCommands returns the disks from before 10 further commands, which may be in a later generation.
+func startGroupWithLaterCommands(t *testing.T, changesGeneration bool) (*testGroup, []*simenv.Disk) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	disks := g.cloneDisks()
+	if changesGeneration {
+		g.archive.ReplaceStore(walarchive.NewMemoryStore())
+		g.awaitArchiveProblem("is empty")
+		g.awaitCompleteArchive()
+	}
+	g.commit(10)
+	return g, disks
+}
+
+func TestOldDisksWaitForAHeadThatIsOnlyListed(t *testing.T) {
+	for _, test := range []struct {
+		name, substring   string
+		changesGeneration bool
+	}{
+		{"all objects", "/", false},
+		{"log", "/log/", false},
+		{"log of a later generation", "/log/", true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			g, disks := startGroupWithLaterCommands(t, test.changesGeneration)
+			g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, test.substring) }
+			g.restoreDisks(disks...)
+			g.checkNoLeaderOrAdvice(30 * time.Second)
+			g.archive.IsDown, g.archive.IsUnreadable = true, nil
+			g.restoreDisks(g.cloneDisks()...)
+			g.checkNoLeaderOrAdvice(15 * time.Second)
+			g.archive.IsDown = false
+			g.checkConvergence()
+		})
+	}
+}
+
+func TestOldDisksRememberALaterGenerationWithACorruptHead(t *testing.T) {
+	g, disks := startGroupWithLaterCommands(t, true)
+	g.corruptObject("/log/", 0)
+	g.archive.InterceptRead = func(from, _ string) error {
+		for _, member := range g.members {
+			if s := member.replica.session; member.Name == from && s != nil && s.replay.run != nil {
+				g.archive.IsDown = true
+				return errReadFailed
+			}
+		}
+		return nil
+	}
+	g.restoreDisks(disks...)
+	g.checkNoLeaderOrAdvice(30 * time.Second)
+	g.archive.IsDown, g.archive.InterceptRead = false, nil
+	g.overrideOnAdvice("the archive cannot be replayed")
+	g.acknowledged = g.acknowledged[:14]
+	g.checkConvergence()
+}
+
+func TestOverrideGivesUpOnlyAnUnreadableHead(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		for _, changesGeneration := range []bool{false, true} {
+			t.Run(fmt.Sprintf("erased=%t, later generation=%t", isErased, changesGeneration), func(t *testing.T) {
+				g, disks := startGroupWithLaterCommands(t, changesGeneration)
+				headName := g.listObjectNames("/log/")[0]
+				if g.archive.IsUnreadable = func(name string) bool { return name == headName }; isErased {
+					disks = nil
+				}
+				g.restoreDisks(disks...)
+				g.checkNoLeaderOrAdvice(30 * time.Second)
+				g.members[0].replica.OverrideRestartRule()
+				g.acknowledged = g.acknowledged[:14]
+				g.checkConvergence()
+				g.checkArchiveHasEverything()
+			})
+		}
+	}
+}
+
+func TestOverrideReplaysASuspendedArchiveUpToItsUnreadableHead(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.WriteLatency = time.Second
+	g.commit(10)
+	g.Run(5 * time.Second)
+	g.restoreDisks()
+	headName := g.listObjectNames("/log/")[0]
+	g.archive.WriteLatency, g.archive.IsUnreadable = 0, func(name string) bool { return name == headName }
+	g.checkNoLeaderOrAdvice(30 * time.Second)
+	g.members[0].replica.OverrideRestartRule()
 	g.checkConvergence()
 }
 

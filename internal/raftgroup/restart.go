@@ -309,6 +309,18 @@ func (rule *restartRule) admitWhileCatchingUp(m *raftpb.Message) bool {
 	}
 }
 
+// admitHeartbeat voids the term of a leader that has recorded entries which this non-voter is missing. A non-voter starts no
+// history, so after a rollback of the whole group it may join below the term of a lost leader. For a voter, such a heartbeat
+// proves a rollback while it ran, and Raft's assertion makes it repeat the restart rule.
+func (rule *restartRule) admitHeartbeat(m *raftpb.Message) bool {
+	s := rule.session
+	if m.GetType() != raftpb.MsgHeartbeat || m.GetCommit() <= s.tail.last.Index || s.voters.isVoter(s.config.ID) {
+		return true
+	}
+	s.raiseTerm(m.GetTerm() + 1)
+	return false
+}
+
 // makeReport includes entries that are not yet durable here, because the restarted replica may
 // have acknowledged them.
 func (s *session) makeReport() *report {

@@ -154,6 +154,49 @@ func TestKnownIssueSlowArchiveIsNoCompleteBackup(t *testing.T) {
 		testutil.Severity{Min: 1, Max: 25})
 }
 
+func TestSlowArchiveIsMissingOnlyTheCommandsOfTwoAppends(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Millisecond, time.Second, 2500 * time.Millisecond, 8 * time.Second} {
+		t.Run(latency.String(), func(t *testing.T) {
+			const interval = 100 * time.Millisecond
+			g := startArchivedGroup(t, 3)
+			g.archive.WriteLatency = latency
+			for range 600 {
+				g.commit(1)
+				g.Run(interval)
+			}
+			g.restoreDisks()
+			g.archive.WriteLatency = 0
+			g.overrideOnAdvice("suspended")
+			g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
+			// The leader also measures a read now and then.
+			if lostCount, limit := len(g.acknowledged)-len(g.findLeader().list.commands), int(2*latency/interval)+1; lostCount > limit {
+				t.Errorf("the restore loses %d acknowledged commands, expected at most %d", lostCount, limit)
+			}
+		})
+	}
+}
+
+// A follower knows nothing of the append that has fenced its leader, and has the entries that this leader could not archive.
+func TestSuccessorOfAFencedLeaderWaitsForAnUnreadableHead(t *testing.T) {
+	g := startOvertakenGroup(t)
+	g.archive.IsUnreadable = func(string) bool { return true }
+	leader := g.findLeader()
+	for index := range 3 {
+		g.propose(leader, fmt.Sprint("fenced ", index))
+		g.Run(50 * time.Millisecond)
+	}
+	leader.Kill()
+	g.Run(7 * time.Second)
+	for _, member := range g.members {
+		if slices.Contains(member.list.commands, "fenced 0") {
+			t.Fatalf("fork: %s has applied %q", member.Name, member.list.commands)
+		}
+	}
+	g.archive.IsUnreadable = nil
+	leader.Start()
+	g.checkConvergence()
+}
+
 func TestModerateLatencyAndSingleStallsCauseNoSuspension(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	for index := range 100 {

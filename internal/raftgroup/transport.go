@@ -73,7 +73,8 @@ func (t *transport) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitWhileCatchingUp(m) && s.downloads.admitMessage(m, received.Status) {
+		if s.voters.admitFromSender(m) && s.tail.admitLineage(m, received) && s.writes.admitAppend(m) && s.restart.admitWhileCatchingUp(m) && s.downloads.admitMessage(m, received.Status) &&
+			s.restart.admitHeartbeat(m) {
 			s.election.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}

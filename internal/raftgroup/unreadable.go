@@ -32,9 +32,9 @@ type readFailures struct {
 
 // record takes the result of a call that reads objects. isOwn means that the archive's head has the group's generation.
 func (f *readFailures) record(err error, now time.Duration, isOwn bool) {
-	readError, isReadError := errors.AsType[*walarchive.ReadError](err)
+	readError, matches := errors.AsType[*walarchive.ReadError](err)
 	switch {
-	case !isReadError:
+	case !matches:
 		f.name = ""
 	case readError.Name != f.name:
 		f.name, f.count, f.startTime = readError.Name, 1, now
@@ -43,6 +43,11 @@ func (f *readFailures) record(err error, now time.Duration, isOwn bool) {
 			f.names.Store(f.name, isOwn)
 		}
 	}
+}
+
+func isReadError(err error) bool {
+	_, matches := errors.AsType[*walarchive.ReadError](err)
+	return matches
 }
 
 // A repair replaces an object that the store does not return. No number of failed reads proves that the object is lost, so the

@@ -77,6 +77,18 @@ func TestPartialReadOutageLosesNoCommand(t *testing.T) {
 	}
 }
 
+func TestFailedAppendDuringAReadOutageCausesNoSuspension(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, "/log/") }
+	g.archive.IsFull = true
+	g.After(100*time.Millisecond, func() { g.archive.IsFull = false })
+	g.commit(5)
+	g.restoreDisks()
+	g.archive.IsUnreadable = nil
+	g.checkConvergence()
+}
+
 // startRepair returns a group whose leader has begun to replace an intact part, and cannot store a manifest.
 func startRepair(t *testing.T) (g *testGroup, partName string) {
 	g = startArchivedGroup(t, 3)
@@ -186,5 +198,30 @@ func TestFailoverDuringAReadOutage(t *testing.T) {
 	startTime := g.Elapsed()
 	if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
 		t.Errorf("the command took %v of virtual time", g.Elapsed()-startTime)
+	}
+}
+
+// TestUnreadableSeeds makes objects unreadable, for a while or for good, beside the other faults of processes and of the archive.
+func TestUnreadableSeeds(t *testing.T) {
+	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+max(*archiveSeedCount/4, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := startArchiveModel(t, seed)
+			lostNames := map[string]bool{}
+			for range 3 {
+				substring, probability := sampleElement(m, []string{"/", "/log/", "/blob/", "/manifest/"}), sampleElement(m, []float64{0, 0.5, 0.9, 1})
+				m.archive.IsUnreadable = func(name string) bool {
+					return lostNames[name] || strings.Contains(name, substring) && m.SampleChance(probability)
+				}
+				for range 2 {
+					m.runFaults(func(*testMember) { lostNames[sampleElement(m, m.archive.Store.ListNames())] = true })
+					m.Run(m.SampleDuration(3 * minUnreadableTime))
+				}
+				probability = 0
+				m.Run(20 * minUnreadableTime)
+				m.checkRepair()
+			}
+			m.checkArchiveHasEverything()
+		})
 	}
 }

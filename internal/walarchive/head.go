@@ -44,17 +44,38 @@ func (h Head) HasSameName(other Head) bool {
 	return h.Generation == other.Generation && h.FirstIndex == other.FirstIndex
 }
 
-// FindHead returns the head. It returns ErrForeign for the archive of another CA or key.
+// FindHead returns the head. It returns ErrForeign for the archive of another CA or key. With a ReadError, it returns the result of ListHead.
 func (a *Archive) FindHead(ctx context.Context) (Head, error) {
 	for {
-		head, err := a.ListHead(ctx)
-		if err == nil {
-			head, err = a.ReadHead(ctx, head)
+		listed, err := a.ListHead(ctx)
+		if err != nil {
+			return Head{}, err
 		}
-		if !errors.Is(err, ErrHeadChanged) {
+		head, err := a.ReadHead(ctx, listed)
+		if _, isReadError := errors.AsType[*ReadError](err); isReadError {
+			return listed, err
+		} else if !errors.Is(err, ErrHeadChanged) {
 			return head, err
 		}
 	}
+}
+
+// FindIntactPredecessor returns the newest intact one of the few objects before head in its generation, or the zero Head.
+func (a *Archive) FindIntactPredecessor(ctx context.Context, head Head) Head {
+	const maxObjects = 4
+	names, _, _ := a.store.List(ctx, a.names.logPrefix, a.formatHeadName(head), maxObjects) // A failure finds none.
+	for _, name := range names {
+		position, err := a.names.parseLogName(name)
+		if err != nil || position.generation != head.Generation {
+			break
+		}
+		if object, err := a.readLogObject(ctx, position); err == nil {
+			head.FirstIndex = position.firstIndex
+			head.Last, head.IsSuspended, head.IsCorrupt, head.tag = object.Last, object.IsSuspended, false, object.tag
+			return head
+		}
+	}
+	return Head{}
 }
 
 // ListHead is the first step of FindHead. Its result has only Incarnation, Generation and FirstIndex.

@@ -11,6 +11,7 @@
 **Failed attempts.** The test passed without the fix until the non-voters joined last, which needs staggered ticks.
 
 **What it caused.** At 25c75039, seed 1499 of `TestArchiveSeeds` rolls all disks back and then delivers a heartbeat of the lost leader. The non-voter's term is now lower than that leader's, so Raft panics on a commit index
-beyond the log. The replica halts, and rejoins 0.5 s later. Dropping such a heartbeat would leave a replica that has really lost entries without the restart that repairs it, so this is open.
+beyond the log. The replica halts, and rejoins 0.5 s later. Dropping such a heartbeat would leave a replica that has really lost entries without the restart that repairs it. A non-voter now also moves to the next term,
+which voids that leader's record of its log. A voter still halts, because it may have forgotten votes too.
 
-**Test.** `TestLateNonVoterStartsNoHistoryAfterAnOverride`.
+**Tests.** `TestLateNonVoterStartsNoHistoryAfterAnOverride`, `TestNonVoterSurvivesAHeartbeatOfALostLeader`.

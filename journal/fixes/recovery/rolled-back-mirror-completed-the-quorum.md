@@ -6,5 +6,6 @@
 - **Fix.** The quorum must hold without any one mirror that has restarted and is not confirmed yet. No message changes: such a mirror responds to `/checkpoint` with 503, and the leader asks for that anyway.
 - **Wrong guess.** That the sequencer gets the same inputs here as after a restart beside two dead mirrors. There the three others have kept running.
 - **Rejected.** Counting no unconfirmed mirror at all: after a power loss of every node, none is confirmed, so one dead mirror would need an operator.
+- **Two rolled-back mirrors** remain open. No stored format can help, because every responding node then has a consistent old disk. Only a stricter quorum can, and the leader already has its inputs.
 - **Cost.** If two mirrors are down, and a third restarts while the sequencer is down too, the CA waits for a fourth mirror or for `recover --without`. A mirror of another implementation always counts.
 - **Tests.** `TestMirrorThatIsRolledBackWithTheArchiveCompletesNoQuorum`, `TestRestartOfEveryNodeNeedsFourMirrorsOrTheOperator`.

@@ -21,10 +21,13 @@ log objects, so the leader first appends two. An unreadable manifest needs no en
 An archive without any readable object used to stay suspended, because it might be another CA's, or the outage might be total. Its head's name now shows the owner if it has the group's generation, which is a term in
 microseconds. The leader then writes a small object and reads it back, which rules out an outage.
 
+**On real processes,** with MinIO behind a proxy that failed the reads of the log, of the blobs, or 90% of all, twice each: the shard lost its disks after a new generation or 40 s, and 5 further orders.
+It needed `recover` in 5 of 6 runs before the fix, and returned by itself in 6 of 6 after it.
+
 **Cost.** A wrong diagnosis costs one snapshot. The 8 s double with each one that has not helped, so an outage of all blobs for 512 s causes at most 6.
 
-**What remains.** A leader that is elected, or whose append fails, must read the head before it can append. If that fails for 1.8 s, it suspends the archive, as in any outage. An object that the store returns with a wrong
+**What remains.** A new leader, or one whose append arrives without a response, must read the head before it can append. If that fails for 1.8 s, it suspends the archive, as in any outage. An object that the store returns with a wrong
 checksum, or denies with `NoSuchKey`, counts as lost at once.
 
 **Tests.** `TestPartialReadOutageLosesNoCommand`, `TestUnreadablePartIsKeptUntilItIsReplaced`, `TestNextLeaderContinuesARepair`, `TestOldDisksReturnAfterAnUnreadableHeadWasReplaced`,
-`TestReplacementsThatDoNotHelpBecomeRare`, `TestArchiveWithoutAReadableObjectIsReplaced`.
+`TestReplacementsThatDoNotHelpBecomeRare`, `TestFailedAppendDuringAReadOutageCausesNoSuspension`, `TestUnreadableSeeds`, `TestArchiveWithoutAReadableObjectIsReplaced`.
