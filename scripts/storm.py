@@ -400,7 +400,8 @@ mirrors = {format_nodes("mirror", format_mirror)}
         if "auditor" in self.roles:
             tasks.append(lambda: self.audit_log(start_time))
         if "sequencer" in self.roles:
-            tasks.append(lambda: write_json(self.directory / "cuts.json", storm_outages.measure_cuts(self.hosts["mirror"], self.http01_port, end_time, self.is_stopping)))
+            mirrors = [(node.host, node.port) for node in self.list_nodes("mirror")]
+            tasks.append(lambda: write_json(self.directory / "cuts.json", storm_outages.measure_cuts(mirrors, end_time, self.is_stopping)))
         self.run_tasks(tasks, len(tasks))
         for node in self.local_nodes:
             self.require_process(node.name)

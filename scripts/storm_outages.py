@@ -45,20 +45,20 @@ def find_cuts(probes: list[Probe]) -> list[Interval]:
     return [(lost[0] + round_trip_time, lost[-1]) for lost in series if lost and lost[-1] - lost[0] >= MIN_CUT_SECONDS]
 
 
-def measure_cuts(hosts: list[str], port: int, end_time: float, is_stopping: threading.Event) -> list[list[Interval]]:
-    """Returns the cuts of the link to each of hosts until the Unix time end_time. Nothing needs to listen on port."""
+def measure_cuts(addresses: list[tuple[str, int]], end_time: float, is_stopping: threading.Event) -> list[list[Interval]]:
+    """Returns the cuts of the link to each of addresses until the Unix time end_time."""
 
-    async def probe_host(host: str) -> list[Interval]:
+    async def probe_address(host: str, port: int) -> list[Interval]:
         tasks = []
         while time.time() < end_time and not is_stopping.is_set():
             tasks.append(asyncio.create_task(send_probe(host, port)))
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
         return find_cuts(await asyncio.gather(*tasks))
 
-    async def probe_hosts() -> list[list[Interval]]:
-        return await asyncio.gather(*map(probe_host, hosts))
+    async def probe_addresses() -> list[list[Interval]]:
+        return await asyncio.gather(*(probe_address(*address) for address in addresses))
 
-    return asyncio.run(probe_hosts())
+    return asyncio.run(probe_addresses())
 
 
 def find_overlaps(interval_lists: list[list[Interval]], min_count: int) -> list[Interval]:
