@@ -313,7 +313,7 @@ func TestRestartedReplicaCatchesUpFromTheLog(t *testing.T) {
 
 func TestLogIsKeptDuringADownloadAndAChangeOfLeader(t *testing.T) {
 	g := startRetainingGroup(t)
-	leader, followers := g.splitRoles()
+	_, followers := g.splitRoles()
 	receiver := followers[0]
 	receiver.wrap = func(p *simenv.Process) StateMachine {
 		return externalMachine{receiver.list, &externalCounter{fetchCount: 1}, p, 2 * exportIdleTimeout}
@@ -323,7 +323,7 @@ func TestLogIsKeptDuringADownloadAndAChangeOfLeader(t *testing.T) {
 	g.Run(exportIdleTimeout + 5*time.Second)
 	g.commit(200)
 	receiver.Pause()
-	leader, _ = g.splitRoles()
+	leader, _ := g.splitRoles()
 	g.Run(time.Second)
 	leader.replica.session.run(leader.replica.session.transfer.transferToAnyFollower)
 	g.Run(time.Second)

@@ -90,7 +90,13 @@ func (r *recovery) recoverFromLoss(g *group) {
 		g.hasLostData, g.isRecovering = true, true
 		r.putOrdersAtRisk()
 		if kind.inject(r, g); r.shape.hasArchive {
-			r.restoreOldArchive()
+			// The groups share the store. One whose archive returns to a lost history needs an override, which only g gets.
+			other := r.shard
+			if g == r.shard {
+				other = r.sequencers
+			}
+			r.restoreArchiveBackup(r.archiveBackups[other.lostArchiveBackupCount:])
+			g.lostArchiveBackupCount = len(r.archiveBackups)
 		}
 		r.After(operatorInterval, func() { r.operate(g, &stableCount) })
 	})

@@ -251,7 +251,7 @@ func (a *rollbackAuditor) copyLog(leader rpc.Caller, head *sequencerapi.Head, lo
 	}
 	request := &sequencerapi.BatchesRequest{LogNumber: logNumber, Start: stored.Size, End: received.Size}
 	sequencerapi.FetchBatches.Go(leader, request, maxMessageDelay, func(list *sequencerapi.BatchList, err error) {
-		if err != nil {
+		if err != nil || list.Records[len(list.Records)-1].End < received.Size { // A replica that is behind has only some of them.
 			done()
 			return
 		}
