@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -43,7 +44,7 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return response{}, err
 	}
-	view := u.log.waitForView() // A client may send add-entries before add-checkpoint has returned.
+	view := u.log.waitForCheckpoint(u.header)
 	if err := view.checkLoaded(); err != nil {
 		return response{}, err
 	}
@@ -91,11 +92,21 @@ func (u *upload) receivePackages(writer http.ResponseWriter, onSaved func(entryC
 	return newTextResponse(signature.AppendLine(nil)), nil
 }
 
-// waitForView returns the view after the write that is in progress, if any.
-func (l *mirroredLog) waitForView() *logView {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.view.Load()
+// waitForCheckpoint returns the view after the write that is in progress, if any. An upload that continues the pending checkpoint
+// also waits for the next one, because a client may send add-entries before add-checkpoint has returned.
+func (l *mirroredLog) waitForCheckpoint(header *mirrorapi.UploadHeader) *logView {
+	for deadline := time.Now().Add(l.config.CheckpointTimeout); ; {
+		l.mutex.Lock()
+		view, viewSaved := l.view.Load(), l.viewSaved
+		l.mutex.Unlock()
+		if view.pending == nil || header.Start != view.pending.Size || header.End == header.Start || !time.Now().Before(deadline) {
+			return view
+		}
+		select {
+		case <-viewSaved:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
 }
 
 func keepConnection(writer http.ResponseWriter) { writer.Header().Del("Connection") }

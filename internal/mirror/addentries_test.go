@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -52,6 +54,20 @@ func TestAddEntriesRejections(t *testing.T) {
 	c.requireCosignature(c.addEntries(3000, 3000), 3000) // the mirror checkpoint is a valid upload_end
 	c.requireCosignature(c.addEntries(952, 4000), 4000)
 	c.mirror.Audit(4000)
+}
+
+func TestUploadWaitsForTheCheckpointThatItHasOvertaken(t *testing.T) {
+	c := newClient(t, 700)
+	c.mirror.Configure = func(config *mirror.Config) { config.CheckpointTimeout = time.Hour }
+	c.mirror.Restart(c.mirror.Disk)
+	c.mirror.WaitUntilReady()
+	c.cosign(0, 300)
+	responses := make(chan *httptest.ResponseRecorder, 1)
+	go func() { responses <- c.addEntries(300, 700) }()
+	time.Sleep(50 * time.Millisecond)
+	c.addCheckpoint(300, 700)
+	c.requireCosignature(<-responses, 700)
+	requireMirrorInfo(t, c.addEntries(300, 600), 409, 700, 700)
 }
 
 // A bit that flips in transit must not enter the log.

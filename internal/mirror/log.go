@@ -40,8 +40,9 @@ type mirroredLog struct {
 
 	// mutex serializes writes. It is never held while waiting for a client.
 	mutex       sync.Mutex
-	stateFile   *stateFile   // guarded by mutex
-	minimumSize *minimumSize // guarded by mutex; nil until known
+	stateFile   *stateFile    // guarded by mutex
+	minimumSize *minimumSize  // guarded by mutex; nil until known
+	viewSaved   chan struct{} // guarded by mutex; the next saveView closes and replaces it
 
 	seals     *logstore.SealStore
 	sealMutex sync.Mutex // serializes addSeal
@@ -85,6 +86,7 @@ func newMirroredLog(config *Config, logConfig LogConfig, subtreeLimiter *rate.Li
 	l := &mirroredLog{
 		LogConfig:      logConfig,
 		config:         config,
+		viewSaved:      make(chan struct{}),
 		subtreeLimiter: subtreeLimiter,
 		path:           "/" + originHash,
 		directory:      config.FS.PathJoin(config.Directory, originHash),
@@ -139,6 +141,8 @@ func (l *mirroredLog) saveView(view logView) error {
 		return l.recordFailure(err)
 	}
 	l.view.Store(&view)
+	close(l.viewSaved)
+	l.viewSaved = make(chan struct{})
 	return nil
 }
 

@@ -39,6 +39,9 @@ type Config struct {
 	Registerer prometheus.Registerer // may be nil
 	// Random supplies the nonces of minimum size queries, on the loop. Nil means crypto/rand.
 	Random io.Reader
+	// CheckpointTimeout is how long an upload waits for the add-checkpoint request that it has overtaken. A CA sends both at almost the
+	// same time, and a rejection costs it the connection with its congestion window. It is 0 in virtual time.
+	CheckpointTimeout time.Duration
 }
 
 // LogConfig describes one log that the mirror accepts. A log that is never used has no files.

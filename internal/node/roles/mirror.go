@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,7 +26,7 @@ func (e *Environment) startMirror() (*Role, error) {
 	keyWarnings.Store(new([]string))
 	server, err := mirror.New(mirror.Config{
 		Loop: e.Loop, FS: vfs.Default, Directory: e.Config.DataDirectory, Logs: e.listMirroredLogs(e.Keys.MirroredCAs),
-		Signer: e.Keys.Signer, Logger: e.Logger, Registerer: e.Registry,
+		Signer: e.Keys.Signer, Logger: e.Logger, Registerer: e.Registry, CheckpointTimeout: 250 * time.Millisecond,
 	})
 	if err != nil {
 		return nil, err
