@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,8 +13,12 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxOpenRounds bounds the rounds that are signed but not certified, unless they have stalled.
-const maxOpenRounds = 3
+const (
+	// maxOpenRounds bounds the rounds that are signed but not certified, unless they have stalled.
+	maxOpenRounds = 3
+	// A round may always have the entries of backlogRoundTime at the current rate, so that rounds keep up at any distance.
+	backlogRoundTime = 1500 * time.Millisecond
+)
 
 // certifier turns the entries of the current log into batch records. A round has four steps:
 //
@@ -22,9 +27,9 @@ const maxOpenRounds = 3
 //  3. Collect. Each mirror stores the entries and cosigns the checkpoint, and then the subtree (I3).
 //  4. Certify. The first quorum's cosignatures are committed as the batch record (I4).
 //
-// Rounds are pipelined. The next one is sealed when a quorum has stored the entries of the last, without waiting for the
-// subtree signatures or the record. A mirror still has only one upload in progress, so no queue forms, and a slow mirror
-// skips to the newest round.
+// Rounds are pipelined. The next one is sealed so early that it is signed about when a quorum has stored the entries of the last,
+// and so the mirrors receive one upload after another. At most two rounds await that quorum. A mirror still has only one upload
+// in progress, so no queue forms, and a slow mirror skips to the newest round.
 //
 // A round that some mirrors have skipped may never get a quorum. It need not: rounds are cumulative. The subtree of each
 // starts at or before the size that was certified when it was signed, so its record certifies the entries of all
@@ -39,13 +44,17 @@ type certifier struct {
 	pacer     *uploadPacer
 	// rounds ascend by size, up to the size of the last seal. All but the last are open, or were when that was signed.
 	rounds []*round
+	// initialSize is that of the log at the start of the leadership. Every seal covers it, because a lost history may have signed it.
+	initialSize uint64
+	// backlogTime is that of the first seal in a row that left entries unsealed, or nil.
+	backlogTime *time.Duration
 
 	sealTask, signTask, certifyTask leadertask.Task
 }
 
 // newCertifier passes the configuration of each uploader to setClaimCallbacks, which sets OnAhead and OnInconsistent.
 func newCertifier(l *leadership, setClaimCallbacks func(mirrorIndex int, config *mirrorclient.Config)) *certifier {
-	c := &certifier{leadership: l, scheduler: newRunScheduler(l)}
+	c := &certifier{leadership: l, scheduler: newRunScheduler(l), initialSize: l.state.GetCurrentLog().Size}
 	c.uploaders = l.newUploaders(l.log, func(mirrorIndex int, config *mirrorclient.Config) {
 		config.OnStored = func(size uint64, signature mtc.NoteSignature) bool {
 			return c.recordStored(mirrorIndex, size, signature)
@@ -95,7 +104,7 @@ func (c *certifier) isLastSealSigned() bool {
 	return sealedSize == 0 || last != nil && last.checkpoint.Size == sealedSize
 }
 
-// advanceSealing starts a round for all entries so far. mirrorSize is the size of the largest checkpoint that a mirror
+// advanceSealing starts a round. mirrorSize is the size of the largest checkpoint that a mirror
 // had before this leadership.
 func (c *certifier) advanceSealing(mirrorSize uint64) {
 	log := c.state.GetCurrentLog()
@@ -106,11 +115,36 @@ func (c *certifier) advanceSealing(mirrorSize uint64) {
 	if log.Seal.Size > log.CertifiedSize && log.Seal.Size >= mirrorSize && !c.canOverlap() {
 		return
 	}
-	proposed := &state.Seal{LogNumber: c.log.Number, Size: log.Size, Root: log.Root}
 	c.StartTask(&c.sealTask, "seal", func(finish func(error)) {
+		proposed, err := c.selectSeal()
+		if err != nil {
+			finish(err)
+			return
+		}
 		c.scheduler.recordSeal()
 		c.commitConfirmed(proposed, &state.Command{Seal: proposed}, finish)
 	})
+}
+
+// selectSeal returns the tree of all entries, or of the first runs of a backlog. Readers and shards then work on one part of that
+// while the mirrors receive the next. The deadlines permit that for MaxRoundDuration, after which a seal covers all the rest.
+func (c *certifier) selectSeal() (*state.Seal, error) {
+	log, now, maxDuration := c.state.GetCurrentLog(), c.loop.Monotonic(), c.config.Limits.MaxRoundDuration
+	selected := &state.Seal{LogNumber: c.log.Number, Size: log.Size, Root: log.Root}
+	limit := max(log.Seal.Size, c.initialSize) + max(c.config.Limits.BacklogRoundEntries, c.scheduler.estimateEntryCount(backlogRoundTime))
+	if log.Size <= limit || c.getOpenDuration() > maxDuration || c.backlogTime != nil && now > *c.backlogTime+maxDuration {
+		c.backlogTime = nil
+		return selected, nil
+	}
+	c.backlogTime = cmp.Or(c.backlogTime, &now)
+	// A batch record contains whole runs, because a restore takes the shards' high-water marks from it.
+	last := mtc.NewSerial(c.log.Number, limit-1)
+	runs, err := state.ListSerialRanges(c.replica.State(), last, last+1)
+	if err == nil && len(runs) > 0 {
+		selected.Size = min(runs[0].FirstSerial.Index()+runs[0].Count, log.Size)
+		selected.Root, err = c.log.Tiles.Root(selected.Size)
+	}
+	return selected, err
 }
 
 // canOverlap reports whether a round may start while the last seal is not certified. Stalled rounds permit that too, so that
@@ -119,8 +153,17 @@ func (c *certifier) canOverlap() bool {
 	if !c.isLastSealSigned() {
 		return false
 	}
-	isStalled := c.getOpenDuration() > c.config.Limits.MaxRoundDuration
-	return isStalled || len(c.listOpenRounds()) < maxOpenRounds && c.config.canCertify(c.getLastRound().listStoringMirrors(), c.loop.Now())
+	isStored := func(signed *round) bool { return c.config.canCertify(signed.listStoringMirrors(), c.loop.Now()) }
+	switch open := c.listOpenRounds(); {
+	case c.getOpenDuration() > c.config.Limits.MaxRoundDuration:
+		return true
+	case len(open) >= maxOpenRounds:
+		return false
+	case isStored(c.getLastRound()):
+		return true
+	default:
+		return (len(open) < 2 || isStored(open[len(open)-2])) && c.scheduler.requestEarlySeal(c.getLastRound())
+	}
 }
 
 // signLastSeal signs the last seal and gives it to the mirrors. The seal comes from the applied state, so it is
@@ -130,6 +173,7 @@ func (c *certifier) signLastSeal() {
 	c.StartTask(&c.signTask, "sign", func(finish func(error)) {
 		leadertask.RunOffLoop(c.Runner, func() (*round, error) { return c.signSeal(c.log, log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
 			signed.startTime = c.loop.Monotonic()
+			c.scheduler.recordSigned()
 			c.rounds = append(c.listOpenRounds(), signed)
 			if len(c.rounds) > 1 {
 				c.logger.Debug("overlapping a round", "size", log.Seal.Size)
@@ -159,7 +203,7 @@ func (c *certifier) recordStored(mirrorIndex int, size uint64, signature mtc.Not
 	hadQuorum := c.config.hasQuorum(stored.listStoringMirrors(), c.loop.Now())
 	if stored.addCheckpointSignature(mirrorIndex, signature) {
 		if !hadQuorum && c.config.hasQuorum(stored.listStoringMirrors(), c.loop.Now()) {
-			c.scheduler.recordStored()
+			c.scheduler.recordStored(stored)
 		}
 		c.postChange()
 	}

@@ -71,6 +71,8 @@ type Limits struct {
 	// MaxRoundDuration stops runs while a round has lasted longer (default 20 s). It is shortened to
 	// quorumLossDelay while fewer than a quorum of mirrors respond without an error.
 	MaxRoundDuration time.Duration
+	// BacklogRoundEntries is the size of the rounds that certify a backlog (default 65,536). It is more at a high rate.
+	BacklogRoundEntries uint64
 	// SealFallbackDelay is how long a seal record waits for a reader before the mirrors are asked too (default 500 ms).
 	SealFallbackDelay time.Duration
 	// DocumentPartBytes keeps one reply with a CRL or revocation list from occupying the stream that also carries entries (default 1 MiB).
@@ -82,6 +84,7 @@ func (l Limits) withDefaults() Limits {
 		RoundInterval:         cmp.Or(l.RoundInterval, 50*time.Millisecond),
 		MaxUncertifiedEntries: cmp.Or(l.MaxUncertifiedEntries, 1_000_000),
 		MaxRoundDuration:      cmp.Or(l.MaxRoundDuration, 20*time.Second),
+		BacklogRoundEntries:   cmp.Or(l.BacklogRoundEntries, 1<<16),
 		SealFallbackDelay:     cmp.Or(l.SealFallbackDelay, 500*time.Millisecond),
 		DocumentPartBytes:     cmp.Or(l.DocumentPartBytes, 1<<20),
 	}

@@ -11,6 +11,8 @@ const (
 	maxEntryCredit = 120
 	// creditPerSlot is the credit that accrues in one longest slot. It is the rate of a client that awaits each certificate.
 	creditPerSlot = 2
+	// maxSlotEntries take a slow replica about 25 ms to decode, replicate and apply.
+	maxSlotEntries = 2500
 	// toleranceDivisor divides Limits.RoundInterval into the time by which a run may miss its slot, in either direction.
 	toleranceDivisor = 3
 )
@@ -61,16 +63,30 @@ type runScheduler struct {
 	dueTimes     map[uint16]time.Duration // by shard: the slot that the last reply has named
 
 	// awaitedShards is not nil while a slot collects runs.
-	awaitedShards map[uint16]bool
-	collectedRuns []scheduledRun
-	cancelTimer   func()
+	awaitedShards   map[uint16]bool
+	collectedRuns   []scheduledRun
+	cancelTimer     func()
+	cancelSealTimer func() // of requestEarlySeal
 	// proposedSlotCount is the number of slots whose runs are proposed but not applied.
 	proposedSlotCount int
 	isSealDue         bool
 
-	// sealTime is when the last seal began, until a quorum has stored its round. storeDurations has that time of the last two rounds.
-	sealTime       *time.Duration
-	storeDurations [2]time.Duration
+	// sealTime is when the last seal began, until it is signed. storeTime is when a quorum last stored a round.
+	sealTime  *time.Duration
+	storeTime time.Duration
+	// sealDurations run from the start of a seal to its signature. uploadDurations end when a quorum has stored the round,
+	// and start when it was signed and the previous one was stored.
+	sealDurations, uploadDurations recentDurations
+}
+
+// recentDurations are the last three durations of a stage.
+type recentDurations [3]time.Duration
+
+func (r *recentDurations) add(duration time.Duration) { *r = recentDurations{r[1], r[2], duration} }
+
+// getMedian ignores a single outlier, and is 0 before the second duration.
+func (r *recentDurations) getMedian() time.Duration {
+	return max(min(r[0], r[1]), min(max(r[0], r[1]), r[2]))
 }
 
 // scheduledRun is a run that the leader has admitted.
@@ -81,7 +97,7 @@ type scheduledRun struct {
 
 func newRunScheduler(l *leadership) *runScheduler {
 	return &runScheduler{
-		leadership: l, dueTimes: make(map[uint16]time.Duration), nextSlotTime: l.startTime, cancelTimer: func() {},
+		leadership: l, dueTimes: make(map[uint16]time.Duration), nextSlotTime: l.startTime, cancelTimer: func() {}, cancelSealTimer: func() {},
 		budget: roundBudget{minInterval: l.config.Limits.RoundInterval, credit: maxEntryCredit, slotTime: l.startTime},
 	}
 }
@@ -126,11 +142,21 @@ func (s *runScheduler) openSlot() {
 			s.awaitedShards[shard] = true
 		}
 	}
-	// Runs that arrive before the mirrors permit a seal would only wait. The margin lets a late round catch up with the slots.
-	storeDuration := min(s.storeDurations[0], s.storeDurations[1])
-	mirrorInterval := min(storeDuration+storeDuration/8, maxIntervalFactor*s.budget.minInterval)
-	s.nextSlotTime = max(s.nextSlotTime, now) + max(s.budget.startSlot(now), mirrorInterval)
+	s.nextSlotTime = max(s.nextSlotTime, now) + max(s.budget.startSlot(now), s.getMirrorInterval())
 	s.setTimer(max(collectionTime, 0), s.closeSlot)
+}
+
+// getMirrorInterval returns the slot that the mirrors permit. Runs that arrive before a seal is possible would only wait, unless
+// they are so large that replicating them in the meantime saves time.
+func (s *runScheduler) getMirrorInterval() time.Duration {
+	duration := max(s.sealDurations.getMedian(), s.uploadDurations.getMedian())
+	interval := min(duration+duration/8, maxIntervalFactor*s.budget.minInterval) // The margin lets a late round catch up with the slots.
+	return interval / time.Duration(1+s.estimateEntryCount(interval)/maxSlotEntries)
+}
+
+// estimateEntryCount returns the number of entries that arrive within duration.
+func (s *runScheduler) estimateEntryCount(duration time.Duration) uint64 {
+	return uint64(s.budget.entryRate * duration.Seconds())
 }
 
 // closeSlot proposes the collected runs.
@@ -168,15 +194,41 @@ func (s *runScheduler) recordSeal() {
 	s.sealTime = new(s.loop.Monotonic())
 }
 
-// recordStored is called when a quorum has stored the round of the last seal.
-func (s *runScheduler) recordStored() {
+// recordSigned is called when the last seal is signed.
+func (s *runScheduler) recordSigned() {
 	if s.sealTime != nil {
-		s.storeDurations = [2]time.Duration{s.storeDurations[1], s.loop.Monotonic() - *s.sealTime}
+		duration := s.loop.Monotonic() - *s.sealTime
+		s.sealDurations.add(duration)
+		s.metrics.sealSeconds.Observe(duration.Seconds())
 		s.sealTime = nil
 	}
 }
 
-// setTimer replaces the scheduler's only timer.
+// recordStored is called when a quorum has stored a round.
+func (s *runScheduler) recordStored(stored *round) {
+	now := s.loop.Monotonic()
+	duration := now - max(stored.startTime, s.storeTime)
+	s.uploadDurations.add(duration)
+	s.metrics.uploadSeconds.Observe(duration.Seconds())
+	s.storeTime = now
+}
+
+// requestEarlySeal reports whether a seal that starts now would be signed no sooner than a quorum is expected to store uploading.
+// If that is only a matter of time, the leader advances again then.
+func (s *runScheduler) requestEarlySeal(uploading *round) (isDue bool) {
+	uploadDuration := s.uploadDurations.getMedian()
+	if uploadDuration < s.getTolerance() {
+		return false // The mirrors are near, and the upload is late.
+	}
+	delay := max(uploading.startTime, s.storeTime) + uploadDuration - s.sealDurations.getMedian() - s.loop.Monotonic()
+	if delay > 0 {
+		s.cancelSealTimer()
+		s.cancelSealTimer = s.After(delay, s.postChange)
+	}
+	return delay <= 0
+}
+
+// setTimer replaces the timer of the slots.
 func (s *runScheduler) setTimer(delay time.Duration, callback func()) {
 	s.cancelTimer()
 	s.cancelTimer = s.After(delay, callback)

@@ -104,7 +104,9 @@ func (s *Sequencer) updateStatus() {
 
 type metrics struct {
 	roundSeconds prometheus.Histogram
-	rejectedRuns prometheus.Counter
+	// sealSeconds and uploadSeconds are the two stages that successive rounds overlap.
+	sealSeconds, uploadSeconds prometheus.Observer
+	rejectedRuns               prometheus.Counter
 }
 
 func newMetrics(s *Sequencer) *metrics {
@@ -150,7 +152,12 @@ func newMetrics(s *Sequencer) *metrics {
 		addMirrorGauge("mirror_excluded", "1 while the mirror claims a checkpoint beyond the log.",
 			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Excluded) })
 	}
+	stageSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "mtca_sequencer_stage_seconds", Help: "Time from the proposal of a seal to its signature (seal), and that a quorum of mirrors took to store it (upload).",
+		Buckets: prometheus.ExponentialBuckets(0.005, 2, 13),
+	}, []string{"stage"})
 	return &metrics{
+		sealSeconds: stageSeconds.WithLabelValues("seal"), uploadSeconds: stageSeconds.WithLabelValues("upload"),
 		roundSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "mtca_sequencer_round_seconds", Help: "Time from the CA's signature of a seal to its committed batch record.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 13),

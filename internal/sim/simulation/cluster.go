@@ -50,8 +50,9 @@ type shape struct {
 	readerNames []string
 	// mirrorDelays lengthen the round trips from the sequencer to each mirror, which makes rounds overlap.
 	mirrorDelays [mirrorCount]time.Duration
-	// roundInterval and maxRoundDuration are the sequencer's limits. 0 is the default.
+	// These are the sequencer's limits. 0 is the default.
 	roundInterval, maxRoundDuration time.Duration
+	backlogRoundEntries             uint64
 }
 
 func (s *shape) keepsWholeLog() bool { return s.raftLimits.RetainedLogBytes == wholeLogBytes }
@@ -68,6 +69,7 @@ func sampleShape(random *rand.Rand) shape {
 		LeadershipTransferDelay: 100 * time.Millisecond << random.IntN(5),
 	}, preferredID: random.Uint64N(6)}
 	sampled.raftLimits.PeerRetentionTime = 4 * sampled.raftLimits.LeadershipTransferDelay
+	sampled.backlogRoundEntries = sampled.preferredID
 	sampled.roundInterval = 12 * time.Millisecond << random.IntN(5)
 	if random.IntN(2) == 0 {
 		for i := range sampled.mirrorDelays {
@@ -267,7 +269,10 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 			ID: c.ca.verifier.ID(), PublicKey: c.ca.key.Public(), NotBefore: epoch, NotAfter: epoch.AddDate(100, 0, 0),
 		})),
 		MirrorQuorum: mirrorQuorum, ListReaders: func() []rpc.Caller { return dialAll(p, c.shape.readerNames) }, LandmarkInterval: 2 * time.Second,
-		Limits: sequencer.Limits{MaxUncertifiedEntries: maxUncertifiedEntries, RoundInterval: c.shape.roundInterval, MaxRoundDuration: c.shape.maxRoundDuration},
+		Limits: sequencer.Limits{
+			MaxUncertifiedEntries: maxUncertifiedEntries, RoundInterval: c.shape.roundInterval, MaxRoundDuration: c.shape.maxRoundDuration,
+			BacklogRoundEntries: c.shape.backlogRoundEntries,
+		},
 	}
 	config.Tiles.FS, config.Tiles.Directory = p.FS, "/data/logs"
 	delete(config.Raft.Peers, config.Raft.ID)

@@ -103,7 +103,7 @@ func listTimeMutations() []mutation {
 		{"late signature ignored", deadlines, "checked.Deadline >= signedBy", "true", ".", "TestStopOfAllSequencers", "deadline violated"},
 		{"revoked entry delivered", runs, "range found.Revoked", "range found.Revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
 		{"certification before the deadline check", "sequencer/certifier.go", "|| open.checkpoint.Size > checkedSize", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
-		{"stalled round never replaced", "sequencer/certifier.go", "return isStalled ||", "return isStalled && false ||", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"stalled round never replaced", "sequencer/certifier.go", "case c.getOpenDuration() > c.config.Limits.MaxRoundDuration:", "case false:", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"signature never recorded", deadlines, "len(open) > 0 && c.loop", "false && c.loop", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"order failed although signed in time", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "|| issuance.Deadline < s.stampTime.Unix()", ".", "TestOrdersOutlast", "was signed in time"},
 		{"delivered certificate revoked", deadlines, "max(c.checkedSize, c.state.GetCurrentLog().CertifiedSize)", "c.checkedSize", ".", "TestLongOutageRevokesNo", "revocation violated"},

@@ -60,6 +60,47 @@ func TestRoundsOverlapWithDistantMirrors(t *testing.T) {
 	s.finish()
 }
 
+// With these slow disks, 34 rounds fit if each seal waits for the last upload.
+func TestSealOverlapsTheLastUpload(t *testing.T) {
+	s := startRoundScenario(t, 3*testMirrorDelay, 9*testMirrorDelay)
+	for _, replica := range s.sequencers.nodes {
+		replica.WorkLatency = 30 * time.Millisecond
+	}
+	if sealCount := s.offerOrders(180 * testMirrorDelay); sealCount < 36 {
+		t.Errorf("%d rounds began within 60 round trips, expected at least 36", sealCount)
+	}
+	s.finish()
+}
+
+// One round for each entry would take 40 s, so the last one must cover the rest after MaxRoundDuration.
+func TestBacklogIsCertifiedInSeveralRounds(t *testing.T) {
+	s := startShapedScenario(t, shape{
+		sequencerCount: 3, shardReplicaCount: 3, roundInterval: testRoundInterval, backlogRoundEntries: 1,
+		mirrorDelays: [mirrorCount]time.Duration(slices.Repeat([]time.Duration{10 * testMirrorDelay}, mirrorCount)),
+	})
+	s.run(10 * time.Second)
+	s.issue(1)
+	for _, mirror := range s.mirrors {
+		mirror.Pause()
+	}
+	for range 40 {
+		s.startOrder()
+		s.run(300 * time.Millisecond)
+	}
+	initialCount := len(s.audit.seals)
+	for _, mirror := range s.mirrors {
+		mirror.Resume()
+	}
+	startTime := s.Elapsed()
+	for !s.isIdle() && s.Elapsed() < startTime+time.Minute {
+		s.run(time.Second)
+	}
+	if duration, sealCount := s.Elapsed()-startTime, len(s.audit.seals)-initialCount; sealCount < 10 || duration > 27*time.Second {
+		t.Errorf("the backlog took %d rounds and %v, expected at least 10 rounds and at most 27s", sealCount, duration)
+	}
+	s.finish()
+}
+
 func TestOpenRoundsAreBounded(t *testing.T) {
 	s := startRoundScenario(t, testMirrorDelay, testMirrorDelay)
 	setSubtreeFault(subtreesLost, s.mirrors...)
