@@ -185,7 +185,9 @@ func main() {
 		}
 	}()
 	nodes, loop := cluster.Endpoints.Nodes, eventloop.New()
-	measured := slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool { return node.Role == config.RoleShard || node.Role == config.RoleFrontend })
+	measured := slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool {
+		return node.Role == config.RoleShard || node.Role == config.RoleFrontend
+	})
 	sequencers := slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool { return node.Role != config.RoleSequencer })
 	readCPUSeconds := func() map[config.Role]float64 {
 		sums := map[config.Role]float64{}

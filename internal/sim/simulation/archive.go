@@ -53,6 +53,12 @@ func (c *cluster) runArchiveSeed(seed uint64) {
 	}
 	c.run(minFaultDuration + c.SampleDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
+	if seed%18 == 0 { // Few random faults last long enough for a suspension.
+		c.awaitCompleteArchives()
+		c.archive.IsDown = true
+		c.run(3 * time.Second)
+		c.archive.IsDown = false
+	}
 	workload.stop()
 	c.checkRecovery(workload.isFinished)
 
