@@ -66,7 +66,8 @@ func makePebbleOptions(config Config, fence *Fence) *pebble.Options {
 	if config.IsBuffered {
 		options.CacheSize = 48 << 20 // The buffer's two layers are outside the cache, and only scans use it.
 		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
-		options.LBaseMaxBytes = 32 << 20
+		// Every second flush rewrites what the first of those levels has of each table, so it is small (journal/base-level.md).
+		options.LBaseMaxBytes = 4 << 20
 		options.MaxOpenFiles = 16_000
 		options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 2<<10, 4<<10 // A point read of a small record is a third faster.
 	}
