@@ -44,9 +44,8 @@ func (f *frame) reset() {
 
 // batcher collects the records of one direction of a connection into frames.
 type batcher struct {
-	// Frames are sent framesPerPeriod times in each batch period, or at once if getPeriod returns 0.
-	getPeriod       func() time.Duration
-	framesPerPeriod time.Duration
+	// Frames are sent at the multiples of the result of getPeriod, or at once if it is 0.
+	getPeriod func() time.Duration
 	// Either wake or timer starts the transmission of next.
 	wake  chan struct{}
 	timer *time.Timer
@@ -55,10 +54,10 @@ type batcher struct {
 	next  frame
 }
 
-func newBatcher(getPeriod func() time.Duration, framesPerPeriod time.Duration) *batcher {
+func newBatcher(getPeriod func() time.Duration) *batcher {
 	timer := time.NewTimer(0)
 	timer.Stop()
-	return &batcher{getPeriod: getPeriod, framesPerPeriod: framesPerPeriod, wake: make(chan struct{}, 1), timer: timer, next: newFrame()}
+	return &batcher{getPeriod: getPeriod, wake: make(chan struct{}, 1), timer: timer, next: newFrame()}
 }
 
 // add queues r, and reports whether there was room for it. It copies a payload below minReferencedBytes; a larger one must not change.
@@ -79,7 +78,7 @@ func (b *batcher) add(r record) bool {
 
 func (b *batcher) scheduleFrame() {
 	if period := b.getPeriod(); period > 0 {
-		b.timer.Reset(computeDelay(period/b.framesPerPeriod, 0))
+		b.timer.Reset(computeDelay(period, 0))
 	} else {
 		b.flush()
 	}

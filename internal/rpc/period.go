@@ -29,7 +29,6 @@ const (
 	// take longer than maxExternalWait on average. A few that hang count only up to maxExternalSample (journal/order-calls.md).
 	maxExternalWait, maxExternalSample = 100 * time.Millisecond, 500 * time.Millisecond
 
-	replyFramesPerPeriod = 8
 	// arrivalMargin covers the sender's timer slack and a local network.
 	arrivalMargin = 2 * time.Millisecond
 )
@@ -37,6 +36,15 @@ const (
 // computeDelay returns the time until the wall clock next exceeds a multiple of period by offset.
 func computeDelay(period, offset time.Duration) time.Duration {
 	return timeutil.UntilMultiple(time.Duration(time.Now().UnixNano())-offset, period)
+}
+
+// computeReplyInterval returns the time between the frames of replies. With a longer period, most of the further frames that a
+// shorter interval allows would carry few replies, and the caller's next request would still leave at the same instant.
+func computeReplyInterval(period time.Duration) time.Duration {
+	if period > shortPeriod {
+		return period / 4
+	}
+	return period / 8
 }
 
 // pacer selects the batch period of a Dialer. A nil pacer has none.

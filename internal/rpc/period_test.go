@@ -25,7 +25,7 @@ func sendRecords(t *testing.T, p *pacer, linkCount, recordsPerSecond int) (frame
 	var senders sync.WaitGroup
 	batchers, measuredStart := make([]*batcher, linkCount), time.Now().Add(2*time.Second)
 	for index := range batchers {
-		batchers[index] = newBatcher(p.getPeriod, 1)
+		batchers[index] = newBatcher(p.getPeriod)
 		senders.Go(func() {
 			_ = batchers[index].run(ctx, func(sent *frame) error {
 				p.countFrame(sent.recordCount)
@@ -131,10 +131,10 @@ func TestServerFollowsThePeriodOfItsClients(t *testing.T) {
 		connection, replies := connectInMemory(t, server, config)
 		for _, step := range []struct{ pause, period, expectedReplyTime, expectedBatchTime time.Duration }{
 			{time.Second, 0, time.Millisecond, time.Millisecond},
-			{time.Second, longPeriod, longPeriod / replyFramesPerPeriod, longPeriod + arrivalMargin},
-			{longPeriod, mediumPeriod, mediumPeriod / replyFramesPerPeriod, mediumPeriod + arrivalMargin},
-			{longPeriod, longPeriod, longPeriod / replyFramesPerPeriod, mediumPeriod + arrivalMargin}, // The shortest recent period applies.
-			{2 * time.Second, longPeriod, longPeriod / replyFramesPerPeriod, longPeriod + arrivalMargin},
+			{time.Second, longPeriod, longPeriod / 4, longPeriod + arrivalMargin},
+			{longPeriod, mediumPeriod, mediumPeriod / 4, mediumPeriod + arrivalMargin},
+			{longPeriod, longPeriod, longPeriod / 4, mediumPeriod + arrivalMargin}, // The shortest recent period applies.
+			{2 * time.Second, longPeriod, longPeriod / 4, longPeriod + arrivalMargin},
 			{2 * time.Second, 0, time.Millisecond, time.Millisecond},
 		} {
 			time.Sleep(computeDelay(step.pause, 0))

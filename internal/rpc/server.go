@@ -155,7 +155,7 @@ func (s *Server) serveConnection(raw net.Conn) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	stream := &serverStream{cancel: cancel, startTime: time.Now()}
-	stream.replies = newBatcher(func() time.Duration { return time.Duration(stream.period.Load()) }, replyFramesPerPeriod)
+	stream.replies = newBatcher(func() time.Duration { return computeReplyInterval(time.Duration(stream.period.Load())) })
 	connection, err := handshakeAsServer(ctx, raw, s.tlsConfig, stream.acknowledgeRead)
 	if err != nil {
 		return

@@ -62,7 +62,7 @@ type session struct {
 }
 
 func newSession(ctx context.Context, address string, dialer *Dialer) *session {
-	s := &session{address: address, dialer: dialer, requests: newBatcher(dialer.pacer.getPeriod, 1), pending: make(map[uint32]pendingCall)}
+	s := &session{address: address, dialer: dialer, requests: newBatcher(dialer.pacer.getPeriod), pending: make(map[uint32]pendingCall)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
 }
