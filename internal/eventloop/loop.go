@@ -3,6 +3,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,10 @@ func (r *Runner) run() {
 			}
 		}
 		clear(callbacks)
+		// With one thread, the writes and messages that these callbacks have started would wait until the queue is empty.
+		if len(r.wake) > 0 && runtime.GOMAXPROCS(0) == 1 {
+			runtime.Gosched()
+		}
 	}
 }
 

@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,4 +31,27 @@ func TestCallbacksRunInOrderAndCancelPreventsTimer(t *testing.T) {
 			t.Errorf("events = %q, expected %q", events, expected)
 		}
 	})
+}
+
+func TestBusyLoopLetsItsWorkStartOnOneThread(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	loop := New()
+	defer loop.Stop()
+	var hasStarted atomic.Bool
+	passCount, done := 0, make(chan struct{})
+	var poll func()
+	poll = func() {
+		if passCount++; hasStarted.Load() {
+			close(done)
+		} else {
+			loop.Post(poll)
+		}
+	}
+	loop.Post(func() {
+		loop.Go(func() { hasStarted.Store(true) }, func() {})
+		poll()
+	})
+	if <-done; passCount > 100 {
+		t.Errorf("the work started after %d passes of the loop, expected a few", passCount)
+	}
 }

@@ -28,6 +28,8 @@ const (
 	// sum. It costs the group about 2 ms of CPU time, and follows after lateGatherTime, so that it has the other late frames too.
 	maxAvoidableWait = time.Second
 	lateGatherTime   = 3 * time.Millisecond
+	// maxPreparationWait bounds the delay of a batch by Replica.SetPreparing.
+	maxPreparationWait = 3 * time.Millisecond
 )
 
 // pendingEntry contains the callers that wait for one log index to be applied.
@@ -51,6 +53,8 @@ type proposalQueue struct {
 	// nextFlushTime is the end of the linger. scheduledTime is when the scheduled flush is due, or 0 if it follows no batch period.
 	nextFlushTime, scheduledTime time.Duration
 	isEarlyFlushScheduled        bool
+	// cancelPreparationWait is set while the scheduled flush is overdue because of Replica.isPreparing.
+	cancelPreparationWait func()
 
 	proposed         []*pendingEntry
 	unconfirmedReads []*pendingEntry // index numbers the ReadIndex request
@@ -122,15 +126,29 @@ func (queue *proposalQueue) scheduleFlush() {
 	if delay <= 0 {
 		delay, queue.scheduledTime = queue.nextFlushTime-now, 0
 	}
-	flush := func() {
-		queue.flushScheduled = false
-		queue.flushUnlessTransferring()
-	}
 	if delay > 0 {
-		s.after(delay, flush)
+		s.after(delay, queue.flushWhenPrepared)
 	} else {
-		s.post(flush)
+		s.post(queue.runScheduledFlush)
 	}
+}
+
+// flushWhenPrepared waits for the commands that would otherwise miss their batch period.
+func (queue *proposalQueue) flushWhenPrepared() {
+	s := queue.session
+	if s.replica.isPreparing && queue.scheduledTime != 0 && queue.cancelPreparationWait == nil {
+		queue.cancelPreparationWait = s.config.Loop.After(maxPreparationWait, func() { s.run(queue.runScheduledFlush) })
+	} else {
+		queue.runScheduledFlush()
+	}
+}
+
+func (queue *proposalQueue) runScheduledFlush() {
+	if queue.cancelPreparationWait != nil {
+		queue.cancelPreparationWait()
+	}
+	queue.flushScheduled, queue.cancelPreparationWait = false, nil
+	queue.flushUnlessTransferring()
 }
 
 // scheduleEarlyFlush does so if the open requests would otherwise wait too long for the next batch period (journal/late-requests.md).

@@ -59,6 +59,64 @@ func TestManyLateRequestsDoNotWaitForTheNextBatchPeriod(t *testing.T) {
 	}
 }
 
+func TestBatchWaitsBrieflyForCommandsInPreparation(t *testing.T) {
+	const delay = 2 * time.Millisecond
+	g := newTestGroup(t, 3)
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.GetBatchDelay = func() time.Duration { return delay } }
+	}
+	g.startAll()
+	leader := g.findLeader()
+	getLastIndex := func() uint64 { return leader.replica.session.tail.last.Index }
+	lastIndex := getLastIndex()
+	leader.replica.SetPreparing(true)
+	first := g.propose(leader, "first")
+	g.Run(delay + maxPreparationWait/2)
+	prepared := g.propose(leader, "prepared")
+	leader.replica.SetPreparing(false)
+	if g.Run(time.Microsecond); getLastIndex() != lastIndex+1 {
+		t.Fatalf("%d entries follow the end of the preparation, expected 1", getLastIndex()-lastIndex)
+	}
+	if err := g.awaitOutcome(first); err != nil || *prepared != nil {
+		t.Fatalf("the commands ended with %v and %v, expected one entry for both", err, *prepared)
+	}
+
+	leader.replica.SetPreparing(true)
+	g.propose(leader, "beside a stalled preparation")
+	if g.Run(delay + maxPreparationWait + time.Microsecond); getLastIndex() != lastIndex+2 {
+		t.Errorf("no entry was proposed after %v", maxPreparationWait)
+	}
+}
+
+func TestFollowerAcknowledgesAnEntryBeforeItAppliesThePreviousOne(t *testing.T) {
+	const writeTime = 10 * time.Millisecond
+	g := newTestGroup(t, 3)
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.DeferCommitNotices = true }
+	}
+	g.startAll()
+	_, followers := g.splitRoles()
+	follower := followers[0]
+	follower.MinWorkLatency = writeTime
+	followers[1].Kill()
+	g.commit(1)
+	deferredCount := 0
+	for range 20 {
+		outcome, commandCount := g.propose(g.findLeader(), fmt.Sprint("command-", g.Elapsed())), len(g.acknowledged)
+		g.waitUntil(time.Second, "the follower writes", func() bool { return follower.replica.session.writes.isBusy })
+		if g.Run(writeTime / 2); len(follower.list.commands) < commandCount {
+			deferredCount++
+		}
+		requireErrorIs(t, g.awaitOutcome(outcome), nil)
+		if len(follower.list.commands) < commandCount {
+			t.Fatalf("the follower has %d commands after its write, expected %d", len(follower.list.commands), commandCount)
+		}
+	}
+	if deferredCount < 10 { // A heartbeat sometimes brings the notice earlier.
+		t.Errorf("the follower applied %d of 20 entries after the next write, expected most", deferredCount)
+	}
+}
+
 func TestOnlyManyReadsOvertakeTheEntryOfTheirBatch(t *testing.T) {
 	g := startTestGroup(t, 3)
 	for _, readCount := range []int{minSeparateReads - 1, minSeparateReads} {

@@ -96,9 +96,16 @@ func (r *releaser) releaseUpTo(index uint64) {
 // scheduleApply applies the released entries in a separate event, so that a long backlog does not delay
 // heartbeats. Raft hands out no more than maxMessageBytes of entries until they are applied.
 func (r *releaser) scheduleApply() {
-	if !r.isScheduled && r.countReleasedEntries() > 0 {
-		r.isScheduled = true
-		r.session.post(r.applyReleasedEntries)
+	s, count := r.session, r.countReleasedEntries()
+	if r.isScheduled || count == 0 {
+		return
+	}
+	r.isScheduled = true
+	// A deferred notice arrives with the next entry, whose acknowledgment would wait for the loop. A backlog waits for no write.
+	if s.config.DeferCommitNotices && s.leaderTerm == 0 && s.writes.isBusy && r.committed[count-1].GetIndex() >= r.index {
+		s.writes.postWhenDurable(r.applyReleasedEntries)
+	} else {
+		s.post(r.applyReleasedEntries)
 	}
 }
 

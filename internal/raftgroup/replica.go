@@ -50,6 +50,8 @@ type Replica struct {
 	// releasing is the failed session while its files are being closed.
 	releasing *session
 	stopped   bool
+	// isPreparing is the argument of the last SetPreparing.
+	isPreparing bool
 
 	peers         peerSet
 	probes        probeServer
@@ -115,6 +117,14 @@ func (r *Replica) Read(done func(error)) {
 	}
 	if err != nil {
 		r.config.Loop.Post(func() { done(err) })
+	}
+}
+
+// SetPreparing reports whether work off the loop is about to end in calls of Propose. The entry of a batch period briefly waits for it.
+func (r *Replica) SetPreparing(isPreparing bool) {
+	r.isPreparing = isPreparing
+	if s := r.session; s != nil && !isPreparing && s.proposals.cancelPreparationWait != nil {
+		s.post(s.proposals.runScheduledFlush)
 	}
 }
 

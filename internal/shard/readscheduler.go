@@ -79,6 +79,7 @@ func (r *readScheduler) queueRead(queue *readQueue, read func(writebuffer.Reader
 // queueNewOrderRead is queueRead for an order that has already waited for elapsed. It rejects the order after maxNewOrderWait.
 func (r *readScheduler) queueNewOrderRead(elapsed time.Duration, read func(writebuffer.Reader) error, done func(error)) {
 	readLatest := func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }
+	r.replica.SetPreparing(true)
 	r.appendRead(&r.newOrderReads, queuedRead{read: readLatest, done: done, deadline: r.loop.Monotonic() - elapsed + maxNewOrderWait})
 }
 
@@ -121,6 +122,9 @@ func (r *readScheduler) startReads(queue *readQueue) {
 			clear(batch)
 			queue.runningCount--
 			r.startReads(queue)
+			if queue == &r.newOrderReads && queue.runningCount == 0 {
+				r.replica.SetPreparing(false)
+			}
 		})
 	}
 }
