@@ -197,7 +197,9 @@ func (h *certificateHandler) serveRenewalInfo(c *requestContext) error {
 		return certificates.ErrStaleStatus
 	}
 	c.response.RetryAfterSeconds = minRenewalPollSeconds + rand.IntN(maxRenewalPollSeconds-minRenewalPollSeconds+1)
-	return c.writeEncoded(http.StatusOK, certificates.SuggestRenewal(record.Serial, record.Status).AppendJSON(c.response.BorrowBuffer()))
+	body := certificates.SuggestRenewal(record.Serial, record.Status).AppendJSON(c.response.BorrowBuffer())
+	h.records.OfferRecord(c.resource, record, c.ctx.GetReceiveTime())
+	return c.writeEncoded(http.StatusOK, body)
 }
 
 // revokeCertificate implements RFC 8555, Section 7.6.

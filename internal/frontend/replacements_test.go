@@ -1,18 +1,26 @@
 package frontend
 
 import (
+	"math/big"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/call"
 	"heliotrope.example/mtca/internal/frontend/cluster"
 	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 // countCalls counts the calls of n to the shards and readers from now on.
@@ -53,12 +61,43 @@ func TestReplacementReadsNoEntryAndOnItsOwnShardNoIssuanceRecord(t *testing.T) {
 	owner, kept := node.registerAccount(generateKey()), node.findName("z", 0)
 	certificates := []string{node.obtain(owner, kept), node.obtain(owner, kept), node.obtain(owner, kept)}
 	counter := node.countCalls()
-	testutil.RequireNoError(t, node.getRenewalInfo(certificates[0]))
+	testutil.RequireNoError(t, node.getRenewalInfo(certificates[2]))
 	node.createOrder(owner, newReplacement(certificates[0], kept))
 	node.createOrder(owner, newReplacement(certificates[1], node.findName("a", 0), kept))
 	counter.checkCounts(t, map[uint16]int{readerapi.GetStatus.ID(): 3, shardapi.CreateOrder.ID(): 2, shardapi.GetIssuance.ID(): 0})
 	node.createOrder(owner, newReplacement(certificates[2], node.findName("a", 1), kept))
 	counter.checkCounts(t, map[uint16]int{readerapi.GetEntry.ID(): 0, shardapi.GetIssuance.ID(): 1})
+}
+
+func TestReplacementReusesTheStatusOnlyOfADueCertificate(t *testing.T) {
+	for _, test := range []struct {
+		isDue         bool
+		delay         time.Duration
+		expectedCount int64
+	}{{true, 0, 1}, {true, time.Second, 2}, {false, 0, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Hour) })
+			subscriber, mux, readCount := newTestAccount(t), rpc.NewMux(), new(atomic.Int64)
+			summary := readerapi.SummarizeEntry(testlog.NewCA(t, mtc.SchemeEd25519Padded).NewEntry("a.test", time.Now()))
+			respondWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) readerapi.SerialStatus {
+				readCount.Add(1)
+				status := readerapi.SerialStatus{Location: sequencerapi.Location{Found: true}, Entry: summary}
+				if test.isDue {
+					openWindow(&status)
+				}
+				return status
+			})
+			ca := subscriber.frontend.view.Load().CAs[0]
+			replaceLogCallers(subscriber.frontend, overridingCaller{ca.Readers, mux, []uint16{readerapi.GetStatus.ID()}}, ca.Sequencer)
+			id := acmeclient.FormatCertificateID([]byte(ca.ID), new(big.Int).SetUint64(uint64(mtc.NewSerial(1, 0))))
+			subscriber.checkResponse(t, pathRenewalInfo+"/"+id, "", "suggestedWindow")
+			time.Sleep(test.delay)
+			response := subscriber.post(t, pathNewOrder, `{"identifiers":[{"type":"dns","value":"a.test"}],"replaces":"`+id+`"}`)
+			if response.Status != http.StatusCreated || readCount.Load() != test.expectedCount {
+				t.Errorf("%+v: status %d and body %s after %d reads", test, response.Status, response.Body, readCount.Load())
+			}
+		})
+	}
 }
 
 func TestShardConfirmsOnlyAPredecessorThatTheOrderMayReplace(t *testing.T) {

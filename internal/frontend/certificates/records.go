@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"strings"
 	"time"
 
@@ -50,11 +51,16 @@ type Record struct {
 	IsUnverified bool
 }
 
-// Records looks up issued certificates. It has no state of its own, and is safe for concurrent use.
-type Records struct{ view *cluster.View }
+// Records looks up issued certificates. It is safe for concurrent use.
+type Records struct {
+	view *cluster.View
+	due  dueRecords
+}
 
 // NewRecords returns the records of the CAs in view.
-func NewRecords(view *cluster.View) *Records { return &Records{view: view} }
+func NewRecords(view *cluster.View) *Records {
+	return &Records{view: view, due: dueRecords{seed: maphash.MakeSeed()}}
+}
 
 // fetchStatus returns a stale status only if no reader has a current one. It does not wait for one to become current.
 func fetchStatus(ca *cluster.Issuer, serial mtc.Serial, timeout time.Duration) (*readerapi.SerialStatus, error) {

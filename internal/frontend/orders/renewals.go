@@ -150,9 +150,12 @@ func (r *renewalPolicy) findReplacedCertificate(ctx *call.Context, order *sharda
 	if order.Replaces == "" {
 		return replacedCertificate{}, nil
 	}
-	record, err := r.records.FetchByCertificateID(ctx, order.Replaces)
-	if err != nil {
-		return replacedCertificate{}, err
+	record := r.records.TakeDueRecord(order.Replaces)
+	if record == nil {
+		var err error
+		if record, err = r.records.FetchByCertificateID(ctx, order.Replaces); err != nil {
+			return replacedCertificate{}, err
+		}
 	}
 	location := record.Status.Location
 	exemption := selectReplacementExemption(record, r.view.Now())
@@ -192,10 +195,8 @@ func (r *renewalPolicy) checkReplacedRecord(ctx *call.Context, order *shardapi.O
 
 // selectReplacementExemption returns the exemption that the status of record gives to its replacement at now.
 func selectReplacementExemption(record *certificates.Record, now time.Time) shardapi.Exemption {
-	unrevoked := *record.Status
-	unrevoked.Revoked = false
 	switch {
-	case record.Status.IsRevokedByOperator || !now.Before(certificates.SuggestRenewal(record.Serial, &unrevoked).SuggestedWindow.Start):
+	case record.IsDue(now):
 		return shardapi.ExemptionRequested
 	case record.Status.Revoked:
 		return shardapi.ExemptionRevocation
