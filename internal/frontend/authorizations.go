@@ -16,19 +16,13 @@ import (
 	"heliotrope.example/mtca/internal/validation"
 )
 
-// fetchAuthorization returns the authorization that text names, which the request's account must own.
-func (h *orderHandler) fetchAuthorization(c *requestContext, text string) (shardapi.AuthorizationID, *shardapi.AuthorizationReply, error) {
-	id, ok := parseAuthorizationID(text)
-	if !ok {
-		return id, nil, call.NewNotFound("authorization")
-	}
-	current, err := h.authorizations.Fetch(&c.ctx, id)
-	return id, current, err
-}
-
 // serveAuthorization reads or deactivates an authorization (RFC 8555, Sections 7.5 and 7.5.2).
 func (h *orderHandler) serveAuthorization(c *requestContext) error {
-	id, current, err := h.fetchAuthorization(c, c.resource)
+	id, ok := parseAuthorizationID(c.resource)
+	if !ok {
+		return call.NewNotFound("authorization")
+	}
+	current, err := h.authorizations.Fetch(&c.ctx, id)
 	if err != nil {
 		return err
 	}
@@ -72,7 +66,19 @@ func (h *orderHandler) deactivateAuthorization(c *requestContext, id shardapi.Au
 func (h *orderHandler) serveChallenge(c *requestContext) error {
 	separator := strings.LastIndexByte(c.resource, '/')
 	challengeType := acme.ChallengeType(c.resource[separator+1:])
-	id, current, err := h.fetchAuthorization(c, c.resource[:max(separator, 0)])
+	id, ok := parseAuthorizationID(c.resource[:max(separator, 0)])
+	if !ok {
+		return call.NewNotFound("authorization")
+	}
+	var current *shardapi.AuthorizationReply
+	var prepared *orders.Preparation
+	var err error
+	if string(c.payload) == "{}" {
+		current, prepared, err = h.authorizations.FetchForResponse(&c.ctx, c.account, id, challengeType)
+		defer prepared.Close()
+	} else {
+		current, err = h.authorizations.Fetch(&c.ctx, id)
+	}
 	if err != nil {
 		return err
 	}
@@ -86,7 +92,8 @@ func (h *orderHandler) serveChallenge(c *requestContext) error {
 		if err != nil {
 			return err
 		}
-		current, err = h.authorizations.Respond(&c.ctx, c.account, id, current, attempt, skipsValidationWait(c.UserAgent, current.IdentifierCount))
+		response := orders.ChallengeResponse{Attempt: attempt, Preparation: prepared, SkipsWait: skipsValidationWait(c.UserAgent, current.IdentifierCount)}
+		current, err = h.authorizations.Respond(&c.ctx, c.account, id, current, &response)
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ import (
 
 // scriptedValidator runs the functions that a test has set, and otherwise accepts.
 type scriptedValidator struct {
+	acceptingValidator
 	validate func(validation.Request) *acme.Problem
 	checkCAA func()
 }
@@ -284,7 +285,7 @@ func TestOnlyALaterPolicyMakesAnOrderInvalid(t *testing.T) {
 }
 
 // blockedPathValidator fails every check as one that passes only at the perspectives.
-type blockedPathValidator struct{}
+type blockedPathValidator struct{ acceptingValidator }
 
 func (blockedPathValidator) Validate(context.Context, validation.Request) ([]byte, *acme.Problem) {
 	problem := call.NewUnavailable("only the perspectives reach the site")

@@ -147,6 +147,38 @@ func (c *check) startTLS(conn *subscriberConn, serverName string, protocols ...s
 	return tlsclient.Connect(c.ctx, conn, redial, tlsclient.Options{ServerName: serverName, NextProtos: protocols})
 }
 
+// maxEarlyLookupAge is the age up to which a validation uses AddressLookups.
+const maxEarlyLookupAge = time.Second
+
+// AddressLookups contains the first lookups of a validation, which may start before it.
+type AddressLookups struct {
+	name      string
+	startTime time.Time
+	lookups   [2]*resolver.Lookup // IPv6 first
+}
+
+// StartAddressLookups returns a value for Request.Lookups, which may be nil. It does not block.
+func (v *Validator) StartAddressLookups(identifier acme.Identifier) *AddressLookups {
+	if identifier.Type != acme.IdentifierDNS || v.config.Clock.CheckClock() != nil {
+		return nil
+	}
+	c := v.newCheck(context.Background(), "", v.config.RetryPeriod)
+	return &AddressLookups{name: identifier.Value, startTime: c.startTime, lookups: c.startAddressLookups(identifier.Value)}
+}
+
+// startAddressLookups uses Request.Lookups at most once.
+func (c *check) startAddressLookups(host string) [2]*resolver.Lookup {
+	early := c.challenge.Lookups
+	c.challenge.Lookups = nil
+	if early != nil && early.name == host && !c.isRetry && time.Since(early.startTime) < maxEarlyLookupAge {
+		return early.lookups
+	}
+	return [...]*resolver.Lookup{
+		c.startLookup(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
+		c.startLookup(resolver.Question{Name: host, Type: resolver.TypeA}),
+	}
+}
+
 // findAddresses returns the first permitted address of each family, IPv6 first, or a problem.
 func (c *check) findAddresses(host string) ([]netip.Addr, *acme.Problem) {
 	if address, err := netip.ParseAddr(host); err == nil {
@@ -158,10 +190,7 @@ func (c *check) findAddresses(host string) ([]netip.Addr, *acme.Problem) {
 
 	var addresses []netip.Addr
 	var problem *acme.Problem
-	lookups := [...]*resolver.Lookup{
-		c.startLookup(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
-		c.startLookup(resolver.Question{Name: host, Type: resolver.TypeA}),
-	}
+	lookups := c.startAddressLookups(host)
 	startTime, timeout := time.Now(), c.getStepTimeout()
 	for index, lookup := range lookups {
 		// Some name servers ignore queries for one family, which must not use up the time of the other steps.

@@ -29,6 +29,8 @@ type Request struct {
 	LastFailure *atomic.Pointer[acme.Problem] `msg:"-"`
 	// Socket, if not nil, is acquired for the connections to the site.
 	Socket SocketSlot `msg:"-"`
+	// Lookups, if not nil, is the result of Validator.StartAddressLookups for Identifier.
+	Lookups *AddressLookups `msg:"-"`
 }
 
 // ChallengeRequest asks a perspective for a validation.

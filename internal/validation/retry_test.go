@@ -605,6 +605,27 @@ func TestWaitForALookupOrARetryTakesNoSocketSlot(t *testing.T) {
 	})
 }
 
+func TestValidationUsesEarlyLookupsOnlyWhileTheyAreRecent(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		v := (&simulatedNetwork{}).start(t, Config{})
+		measureValidation := func(lookupAge time.Duration) time.Duration {
+			request := newRequest(acme.ChallengeHTTP01, "a.test")
+			if lookupAge > 0 {
+				request.Lookups = v.StartAddressLookups(request.Identifier)
+				time.Sleep(lookupAge)
+			}
+			startTime := time.Now()
+			_, problem := v.Validate(t.Context(), request)
+			checkProblem(t, problem, "", "")
+			return time.Since(startTime)
+		}
+		usual, early, outdated := measureValidation(0), measureValidation(maxEarlyLookupAge/2), measureValidation(maxEarlyLookupAge)
+		if usual-early < roundTripTime/2 || outdated-early < roundTripTime/2 {
+			t.Errorf("a validation took %v, with early lookups %v, and with outdated ones %v", usual, early, outdated)
+		}
+	})
+}
+
 func TestCloseAndCancellationEndARetry(t *testing.T) {
 	for _, closes := range []bool{true, false} {
 		simulate(t, func(t *testing.T) {

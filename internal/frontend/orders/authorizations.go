@@ -64,20 +64,29 @@ func (a *Authorizations) Deactivate(ctx *call.Context, id shardapi.Authorization
 	return current, err
 }
 
-// Respond handles the response to a challenge of the authorization current (RFC 8555, Section 7.5.1). attempt has the type and the
-// ancestor. Only the first response starts a validation; a later one waits for it. With skipsWait, the first one does not.
+// ChallengeResponse is a request to start a validation.
+type ChallengeResponse struct {
+	// Attempt has the type and the ancestor.
+	Attempt     shardapi.Validation
+	Preparation *Preparation
+	// SkipsWait means that the request ends once the start of its validation is stored.
+	SkipsWait bool
+}
+
+// Respond handles the response to a challenge of the authorization current (RFC 8555, Section 7.5.1). Only the first response starts a
+// validation; a later one waits for it.
 func (a *Authorizations) Respond(
-	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation, skipsWait bool,
+	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, response *ChallengeResponse,
 ) (_ *shardapi.AuthorizationReply, err error) {
 	if current.Validation.Stage == shardapi.ValidationPending {
-		current, err = a.startValidation(ctx, signer, id, current, attempt, skipsWait)
+		current, err = a.startValidation(ctx, signer, id, current, response)
 	} else {
 		current = a.Resume(ctx, signer, id, current)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSameAncestor(&attempt, &current.Validation); err != nil {
+	if err := checkSameAncestor(&response.Attempt, &current.Validation); err != nil {
 		return nil, err
 	}
 	if status := current.CurrentStatus(); status == acme.StatusExpired || status == acme.StatusDeactivated {
@@ -94,16 +103,16 @@ func checkSameAncestor(attempt, stored *shardapi.Validation) error {
 	return nil
 }
 
-// startValidation delays the response until the validation is final, or with skipsWait until its start is stored. An expired authorization stays as it is.
+// startValidation delays the response until the validation is final, or with SkipsWait until its start is stored. An expired authorization stays as it is.
 func (a *Authorizations) startValidation(
-	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, attempt shardapi.Validation, skipsWait bool,
+	ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, response *ChallengeResponse,
 ) (*shardapi.AuthorizationReply, error) {
 	if current.CurrentStatus() != acme.StatusPending {
 		return current, nil
 	}
 	ctx.Subject.Identifiers = []acme.Identifier{current.Identifier}
-	started := a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, attempt)
-	started.skipsWait = skipsWait
+	started := a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, response.Attempt, response.Preparation)
+	started.skipsWait = response.SkipsWait
 	return started.start(a.jobs, ctx)()
 }
 
@@ -111,7 +120,7 @@ func (a *Authorizations) startValidation(
 // it may be dead, so this one validates too; the first result wins.
 func (a *Authorizations) Resume(ctx *call.Context, signer *accounts.Account, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
 	for IsValidationRunning(current.Order, &current.Validation, current.GetTime()) {
-		next, err := a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, current.Validation).start(a.jobs, ctx)()
+		next, err := a.newValidationJob(ctx, signer, current.Order, id, current.Identifier, current.Validation, nil).start(a.jobs, ctx)()
 		if errors.Is(err, errNoResult) && ctx.GetLongPollTime() > 0 {
 			request := shardapi.AwaitRequest{ID: id, WaitMilliseconds: getWaitMilliseconds(ctx)}
 			next, err = shardapi.AwaitValidation.Call(a.view.GetShard(id.Order.Shard()), &request, ctx.GetTimeout())
@@ -132,7 +141,7 @@ func (a *Authorizations) Resume(ctx *call.Context, signer *accounts.Account, id 
 func (a *Authorizations) resumeValidations(ctx *call.Context, signer *accounts.Account, state *shardapi.OrderState) (hasStarted bool) {
 	for i := range state.Validations {
 		if started := &state.Validations[i]; IsValidationRunning(&state.Order, started, state.GetTime()) {
-			a.newValidationJob(ctx, signer, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started).join(a.jobs, ctx.Work.Client)
+			a.newValidationJob(ctx, signer, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started, nil).join(a.jobs, ctx.Work.Client)
 			hasStarted = true
 		}
 	}
@@ -153,6 +162,7 @@ func (a *Authorizations) GetLastFailure(id shardapi.AuthorizationID) *acme.Probl
 // does not affect a challenge in progress (RFC 8555, Section 7.3.5).
 func (a *Authorizations) newValidationJob(
 	ctx *call.Context, signer *accounts.Account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, started shardapi.Validation,
+	prepared *Preparation,
 ) *job[shardapi.AuthorizationReply] {
 	type reply = shardapi.AuthorizationReply
 	address := ctx.Address
@@ -162,7 +172,7 @@ func (a *Authorizations) newValidationJob(
 	lastFailure := new(atomic.Pointer[acme.Problem])
 	return &job[reply]{
 		lastFailure: lastFailure,
-		usesSocket:  challengeType == acme.ChallengeHTTP01 || challengeType == acme.ChallengeTLSALPN01,
+		usesSocket:  usesSocket(challengeType),
 		isResumed:   started.Stage == shardapi.ValidationStarted,
 		fail: func(problem *acme.Problem) (*reply, error) {
 			return a.recordValidation(address, id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, SkippedLabelCount: started.SkippedLabelCount}, nil, call.CommitTimeout)
@@ -174,6 +184,9 @@ func (a *Authorizations) newValidationJob(
 			}, nil, timeout)
 		},
 		reserve: func(ctx *call.Context) (*quota.Event, error) {
+			if reservation := prepared.takeReservation(); reservation != nil {
+				return reservation, nil
+			}
 			return a.reserveValidation(ctx, signer, order, id, identifier)
 		},
 		check: func(ctx context.Context, reservation *quota.Event, socket validation.SocketSlot) (func() (*reply, error), error) {
@@ -181,7 +194,7 @@ func (a *Authorizations) newValidationJob(
 			token := DeriveToken(order, id.Index)
 			evidence, problem := a.validator.Validate(ctx, validation.Request{
 				Identifier: identifier, Type: challengeType, Token: token,
-				KeyAuthorization: token + "." + thumbprint, AccountURL: signer.URL, LastFailure: lastFailure, Socket: socket,
+				KeyAuthorization: token + "." + thumbprint, AccountURL: signer.URL, LastFailure: lastFailure, Socket: socket, Lookups: prepared.getLookups(),
 				SkippedLabelCount: started.SkippedLabelCount, RequiredUntil: result.Time + int64(minPersistence.Seconds()),
 				AcceptDigest: len(a.view.Load().Meta.IssuerDomainNames) > 0,
 			})

@@ -21,6 +21,8 @@ type recentOrder struct {
 	state *shardapi.OrderState
 	// issuance is the entry that this frontend proposed, or nil.
 	issuance *shardapi.Issuance
+	// prepared has a bit for each authorization of claimPreparation. maxRecentOrderSize allows no more.
+	prepared uint32
 }
 
 // recentOrders is a direct-mapped cache: an order displaces the one in its slot.
@@ -36,7 +38,7 @@ func (r *recentOrders) put(state *shardapi.OrderState, issuance *shardapi.Issuan
 		size += len(identifier.Value) + identifierOverhead
 	}
 	if size <= maxRecentOrderSize {
-		r.getSlot(state.Order.ID).Store(&recentOrder{state, issuance})
+		r.getSlot(state.Order.ID).Store(&recentOrder{state: state, issuance: issuance})
 	}
 }
 
@@ -46,6 +48,21 @@ func (r *recentOrders) get(id shardapi.OrderID, owner shardapi.AccountID) *recen
 		return recent
 	}
 	return nil
+}
+
+// claimPreparation returns the order of the authorization id at most once, and only if that is pending and belongs to owner.
+func (r *recentOrders) claimPreparation(id shardapi.AuthorizationID, owner shardapi.AccountID) *shardapi.Order {
+	for {
+		recent, bit := r.get(id.Order, owner), uint32(1)<<id.Index
+		if recent == nil || int(id.Index) >= len(recent.state.Validations) || recent.state.Validations[id.Index].Stage != shardapi.ValidationPending || recent.prepared&bit != 0 {
+			return nil
+		}
+		claimed := *recent
+		claimed.prepared |= bit
+		if r.getSlot(id.Order).CompareAndSwap(recent, &claimed) {
+			return &recent.state.Order
+		}
+	}
 }
 
 // updateSerial records that an order whose entry this frontend proposed has become valid.
@@ -73,7 +90,7 @@ func (r *recentOrders) updateValidation(id shardapi.AuthorizationID, reply *shar
 		updated := *recent.state
 		updated.Validations = slices.Clone(updated.Validations)
 		updated.Validations[id.Index] = reply.Validation
-		if r.getSlot(id.Order).CompareAndSwap(recent, &recentOrder{state: &updated}) {
+		if r.getSlot(id.Order).CompareAndSwap(recent, &recentOrder{state: &updated, prepared: recent.prepared}) {
 			return
 		}
 	}

@@ -12,8 +12,8 @@
 // Invariants:
 //   - A response says "processing" only after the start of its job is stored. A poll on any frontend then resumes the job, and the
 //     shard keeps the first result.
-//   - A poll returns a state that was read during its request. The cache of recent orders only saves reads whose result the shard
-//     or a proof checks again.
+//   - A poll returns a state that was read during its request. The cache of recent orders only saves or overlaps reads whose result the
+//     shard or a proof checks again.
 //   - Each attempt to commit an entry follows its own check of the policy and the account. It names the end of the account's lease on
 //     the clock of the shard's leader, which ignores it afterwards.
 //   - A charge to a rate limit is refunded only if the order or entry is certainly not stored, or turns out to be exempt.
@@ -45,6 +45,7 @@ import (
 
 // Validator checks control of identifiers and CAA records, as validation.Validator does.
 type Validator interface {
+	StartAddressLookups(identifier acme.Identifier) *validation.AddressLookups
 	Validate(ctx context.Context, request validation.Request) ([]byte, *acme.Problem)
 	CheckCAA(ctx context.Context, accountURL string, names []validation.CAAName) ([]byte, *acme.Problem)
 }
