@@ -178,12 +178,12 @@ func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]
 	return timeutil.Sleep(ctx, shardapi.WithholdTime)
 }
 
-// WaitForBlockedOrders waits for the outcome of the finalized orders that rules block, after ChangeRules has added them: a shard may have sent
-// their entries earlier. After RuleTimeout it succeeds if the sequencer has logged those that remain, where a search finds them.
+// WaitForBlockedOrders returns once the log can get no entry that rules block, after ChangeRules has added them. A shard may have sent one
+// earlier, so it waits up to RuleTimeout for the outcome of each that the sequencer has not acknowledged, and then for no more than that acknowledgment.
 func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) error {
 	deadline := time.Now().Add(RuleTimeout)
 	err := v.callRuleShards(func(shard rpc.Caller) error {
-		request := &shardapi.BlockedEntryRequest{Rules: rules}
+		request := &shardapi.BlockedEntryRequest{Rules: rules, SkipsLogged: true}
 		for ctx.Err() == nil {
 			reply, err := shardapi.FindBlockedEntry.Call(shard, request, RuleTimeout)
 			if err != nil || reply.Next == nil {
@@ -193,7 +193,7 @@ func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) 
 			if reply.Order == nil {
 				continue
 			}
-			if request.SkipsLogged {
+			if request.SkipsLogged && time.Now().After(deadline) {
 				return fmt.Errorf("order %s waits for the sequencer or the mirrors", reply.Order)
 			}
 			_ = timeutil.Sleep(ctx, blockedEntryInterval)

@@ -4,10 +4,12 @@
 
 **Cause.** The shard applies blocks when it builds a run. Its caller repeats the same bytes for 5 s, a paused sequencer reads them at any later time, and `block` waits for only 2.2 s.
 
-**Fix.** After the rules are stored, `block` searches each shard's backlog for entries that they block, and waits until none is left. After 10 s it succeeds if the sequencer has acknowledged those
-that remain, and otherwise fails and names the order. So no blocked entry joins the log after a success.
+**Fix.** After the rules are stored, `block` searches each shard's backlog for blocked entries that the sequencer has not acknowledged, and waits for their outcome. After 10 s it succeeds if the sequencer has
+acknowledged those that remain, and otherwise fails and names the order. So no blocked entry joins the log after a success.
 
-The first version failed for acknowledged entries too. The script of an earlier bug showed the mistake: it blocks a domain and creates an incident while the mirrors are paused, which the manual allows.
+The first version failed for acknowledged entries too, and the second waited 10 s for them. The script of an earlier bug showed both mistakes: it blocks a domain and creates an incident while the mirrors are paused,
+which the manual allows. After the wait, `incident create` asked for `--skip-backlog`, because a shard stops vouching for an acknowledgment once a poll for the outcome has timed out. That refusal remains for any
+incident that is created later in such an outage.
 
 | Option | Result |
 |---|---|
