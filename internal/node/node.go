@@ -144,6 +144,9 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	if n.config.Role == config.RoleFrontend || started.Replica != nil {
 		go n.followTopology(ctx, started.Replica)
 	}
+	if n.config.Role == config.RoleFrontend { // Its memory grows with the clients that wait.
+		tuning.LimitMemory(ctx, int64(n.config.GCHeadroomMiB)<<20)
+	}
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
 	if os.Getenv("GOMAXPROCS") == "" {

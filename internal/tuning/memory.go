@@ -1,0 +1,45 @@
+package tuning
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	// memoryTarget leaves 256 MiB of a node's 2 GiB for the program's code and for the time until a collection ends.
+	memoryTarget = 1792 << 20
+	// The heap may always grow by the used memory divided by minGrowthDivisor, so the collector never runs continuously.
+	minGrowthDivisor = 4
+)
+
+// LimitMemory makes the collector run earlier whenever the process would otherwise exceed memoryTarget, until ctx ends.
+// ballastSize is that of the process's ballast, which is not resident. The environment variable GOMEMLIMIT replaces this limit.
+func LimitMemory(ctx context.Context, ballastSize int64) {
+	if os.Getenv("GOMEMLIMIT") != "" || ctx.Err() != nil {
+		return
+	}
+	debug.SetMemoryLimit(selectMemoryLimit(readUsedMemory(), ballastSize))
+	// The cleanup runs after the next collection. An object without pointers could share its block with a live one.
+	runtime.AddCleanup(new(*byte), func(ctx context.Context) { LimitMemory(ctx, ballastSize) }, ctx)
+}
+
+// selectMemoryLimit returns the runtime's limit. That and usedSize include the ballast. An operator who
+// asks for a large ballast gets twice its size.
+func selectMemoryLimit(usedSize, ballastSize int64) int64 {
+	residentSize := max(usedSize-ballastSize, 0)
+	return ballastSize + max(memoryTarget, 2*ballastSize, residentSize+residentSize/minGrowthDivisor)
+}
+
+// readUsedMemory returns the memory of the runtime without the garbage and the free pages, as of the last collection.
+func readUsedMemory() int64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	return getValue(0) + getValue(1) - getValue(2) - getValue(3) - getValue(4)
+}
