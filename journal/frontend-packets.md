@@ -18,3 +18,22 @@ A validation is already at its minimum: its request carries the handshake's last
 requests themselves, since the delay cannot exceed 40 ms without a route's metric. A client that uses Nagle's algorithm and writes a request in two parts waits for that delay, as it already did after any quick response.
 
 The first version set the option after every write. On loopback, where a packet is cheap, that cost 1.4, 0.9 and 0.0% of a frontend in [3 paired runs](frontend-switches.md). The gain on real links, about 35 µs by the figure above, was not measured.
+
+## The sites' FINs
+
+A request with `Connection: close` makes the site send a FIN directly after its response. The CA's reset follows only at the next tick, so a nearby site also repeats that FIN, which is then acknowledged at once.
+A first attempt now omits the field, as curl and browsers do, and a site that keeps the connection open gets the reset alone. A site that closes anyway, such as certbot's own server, sends as many packets as before.
+A server that sends no length and closes only on request passes in the retry, 10 s later.
+
+With the generator's sites, which all keep their connections open, a renewal's packets with sites fell from 12.3, 12.4 and 13.3 in three captures to 9.1 in one.
+
+## What is left
+
+With [DNS over TCP](dns-stream.md) too, a renewal has about 38 packets with subscribers, sites and resolvers, instead of 51. The frontend's 4.2 bare acknowledgements in one capture:
+
+| Cause | For a renewal | Why it stays |
+|---|---|---|
+| The response takes over 40 ms | 2.8; in a storm, nearly one for each request | No socket option lengthens the delay. |
+| Two small segments arrived without output between them: the client's Finished and its first request, or two requests over HTTP/2 | 1.2 | Linux acknowledges those at the latest when they are read. Peeking first would double the reads. |
+
+The server's handshake is one write, and so is a certificate's response, unless that exceeds a TLS record of 16 KiB.
