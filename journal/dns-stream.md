@@ -54,6 +54,6 @@ The second row is probably slower because one of Unbound's threads gets all firs
 ## What remains
 
 While every resolver is slow or has a shallow pipeline, all lookups use UDP, and a batch with a silent domain keeps a socket for each resolver for 10 s. The probes need new sockets too, so a process without descriptors
-reports its resolvers as unresponsive, and with `RequireDNSSEC` stops using them at the next check.
+reports its resolvers as unresponsive. Only the DNSSEC check then uses the connection, because its failure would stop all lookups.
 
 Tests: `internal/validation/stream_test.go`.

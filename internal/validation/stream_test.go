@@ -79,9 +79,24 @@ func TestOnlyABusyClientPipelinesItsQueries(t *testing.T) {
 func TestBusyClientNeedsNoNewDescriptor(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		n := &simulatedNetwork{pipelineDepth: unlimitedDepth}
-		v := n.start(t, Config{})
+		v := n.start(t, Config{RequireDNSSEC: true})
 		time.AfterFunc(time.Second, func() { n.hasNoDescriptor.Store(true) })
 		v.measureLookups(12 * time.Second)
+	})
+}
+
+func TestClientWithoutDescriptorsStillChecksDNSSEC(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		isRoot := func(question dns.Question) bool { return question.Name == "." }
+		n := &simulatedNetwork{pipelineDepth: unlimitedDepth, faults: fault{responseCode: dns.RcodeServerFailure, matchesQuestion: isRoot}.during(0, forever)}
+		v := n.start(t, Config{RequireDNSSEC: true})
+		v.keepResolverBusy()
+		time.Sleep(time.Second / 2)
+		n.hasNoDescriptor.Store(true)
+		time.Sleep(11 * time.Second)
+		if problem, _ := v.runCheck(n, MethodCAA, "a.test"); !IsLocalFailure(problem) || v.Err() == nil {
+			t.Errorf("problem %v and error %v, expected that the resolver is excluded", problem, v.Err())
+		}
 	})
 }
 

@@ -186,7 +186,7 @@ func (c *Client) takeQueue() ([]*Lookup, *stream) {
 }
 
 func (c *Client) sendLookups(lookups []*Lookup, selected *stream) {
-	if len(lookups) == 0 || selected != nil && selected.send(lookups, newMarker()) {
+	if len(lookups) == 0 || selected != nil && selected.send(lookups, newMarker(newLocalQuestion())) {
 		return
 	}
 	for _, started := range c.newBatches(lookups) {

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -69,6 +70,9 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 		root, local, monitor := checks[index].lookups[0], checks[index].lookups[1], c.monitors[server]
 		<-root.done
 		<-local.done
+		if errors.Is(root.err, ErrUnavailable) { // This process may have no descriptor for the check.
+			root = cmp.Or(c.askStream(server, newRootQuestion(), maxMarkerAge*sweepInterval), root)
+		}
 		monitor.recordRootResult(root)
 		isAllowed := root.answer.Authenticated || allowIsolated && !monitor.getHealth().omitsADBit
 		isMissingDNSSEC = isMissingDNSSEC && !isAllowed

@@ -148,17 +148,40 @@ func (c *Client) openStream(ctx context.Context, server string) (*stream, error)
 	}
 	s := &stream{client: c, server: server, conn: conn, pending: make(map[uint16]*Lookup)}
 	go s.readResponses()
-	marker := newMarker()
-	go s.send(nil, marker)
-	if _, err := marker.Wait(ctx); err != nil {
+	if s.sendMarker(ctx, newLocalQuestion()) == nil {
 		s.close()
-		return nil, err
+		return nil, ctx.Err()
 	}
 	return s, nil
 }
 
-func newMarker() *Lookup {
-	marker := newLookup(newLocalQuestion())
+// sendMarker returns the finished marker, which may have any response code, or nil if ctx ends first.
+func (s *stream) sendMarker(ctx context.Context, question Question) *Lookup {
+	marker := newMarker(question)
+	go s.send(nil, marker)
+	select {
+	case <-marker.done:
+		return marker
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// askStream returns a finished lookup of question on the current stream, or nil if that is not to server or gets no response within timeout.
+func (c *Client) askStream(server string, question Question, timeout time.Duration) *Lookup {
+	c.mutex.Lock()
+	current := c.streams.current
+	c.mutex.Unlock()
+	if current == nil || current.server != server {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	return current.sendMarker(ctx, question)
+}
+
+func newMarker(question Question) *Lookup {
+	marker := newLookup(question)
 	marker.isMarker = true
 	return marker
 }
@@ -227,8 +250,8 @@ func (s *stream) handleResponse(response []byte) {
 	}
 	delete(s.pending, id)
 	switch {
-	case lookup.isMarker: // Any response code will do.
-		lookup.finish(Answer{}, nil)
+	case lookup.isMarker:
+		lookup.finish(answer, err)
 	case err != nil || answer.alias != "":
 		s.incomplete = append(s.incomplete, lookup)
 	case lookup.fallback != nil:
