@@ -74,10 +74,12 @@ func (w *SnapshotWriter) WriteState(ctx context.Context, state pebble.Reader, op
 		if s.reuseNextPart() {
 			continue
 		}
-		if !s.isPositioned {
+		if len(s.nextKey) == 0 {
+			iterator.First() // Under the race detector, Pebble panics in a seek to an empty key.
+		} else if !s.isPositioned {
 			iterator.SeekGE(s.nextKey)
-			s.isPositioned = true
 		}
+		s.isPositioned = true
 		if !iterator.Valid() {
 			break
 		}
