@@ -74,7 +74,7 @@ func (w *SnapshotWriter) WriteState(ctx context.Context, state pebble.Reader, op
 		if s.reuseNextPart() {
 			continue
 		}
-		if len(s.nextKey) == 0 {
+		if s.partCount == 0 {
 			iterator.First() // Under the race detector, Pebble panics in a seek to an empty key.
 		} else if !s.isPositioned {
 			iterator.SeekGE(s.nextKey)
