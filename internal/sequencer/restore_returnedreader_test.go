@@ -211,3 +211,22 @@ func TestReturnedIncidentGetsAnotherNameIfItsOwnWasUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueReturnedRevocationLosesItsReasonInALaterRange(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	serial := shard.Issue(1)[0].Serial
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serial, End: serial + 1}))
+	rangeTime := waitForStatus(cluster, serial, 0).RevokedAt
+	lost := sequencerapi.Event{
+		Position: sequencerapi.GetFirstEvent(1), Revocation: &sequencerapi.Revocation{Serial: serial, Reason: reasonSuperseded, RevokedAt: rangeTime - 60},
+	}
+	list := &sequencerapi.EventList{Events: []sequencerapi.Event{lost}}
+	testutil.Must(sequencerapi.RepeatRevocations.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), list, sequencertest.Timeout))
+	nextEvent := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Issue(1)[0].Serial}).NextEvent
+	var violation error
+	if status := waitForStatus(cluster, serial, nextEvent); status.Reason != reasonSuperseded || status.RevokedAt != lost.Revocation.RevokedAt {
+		violation = fmt.Errorf("the reason is %d, and the time %d s later", status.Reason, status.RevokedAt-lost.Revocation.RevokedAt)
+	}
+	testutil.ExpectFailure(t, violation, "the reason is 0, and the time 60 s later")
+}

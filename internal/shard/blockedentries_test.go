@@ -132,3 +132,20 @@ func TestSearchForABlockedEntryCanSkipOnlyThoseThatAreLogged(t *testing.T) {
 		}
 	}
 }
+
+// `incident create` waits until LoggedCount has reached FinalizedCount.
+func TestKnownIssueLoggedEntryCountsAsBacklogDuringAMirrorOutage(t *testing.T) {
+	f := newFixture(t)
+	f.withholdsOutcomes = true
+	f.finalizeWithRealEntry("site.test", mtc.Hash{})
+	for len(f.leaves) == 0 {
+		f.environment.Run(time.Millisecond)
+	}
+	f.stalled = true
+	f.environment.Run(15 * time.Second)
+	var violation error
+	if progress := testutil.Must(f.shard.readProgress(&shardapi.ProgressRequest{})); progress.LoggedCount != progress.FinalizedCount {
+		violation = fmt.Errorf("%d of %d entries count as logged", progress.LoggedCount, progress.FinalizedCount)
+	}
+	testutil.ExpectFailure(t, violation, "0 of 1 entries count as logged")
+}
