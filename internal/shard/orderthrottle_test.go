@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -12,70 +14,94 @@ import (
 
 // logModel is a throttle with orders that are finalized a second after their admission, and a log with rounds.
 type logModel struct {
+	// A round takes fixedTime, and 1/capacity seconds for each of its entries, which are at most maxRoundSize unless that is 0.
+	fixedTime    time.Duration
+	capacity     int
+	maxRoundSize uint64
+	isStopped    bool
+
 	throttle             orderThrottle
 	now                  time.Duration
 	finalized, certified uint64
-	validating           [10]uint64 // by step
-	roundEnd             uint64     // the entries of the round in progress
+	validating           [20]uint64 // by step
+	// The round in progress certifies the entries below roundEnd at roundEndTime.
+	roundEnd     uint64
+	roundEndTime time.Duration
 }
 
-// run offers orders at rate to a log with capacity, both per second, and returns how many were rejected and certified.
-func (m *logModel) run(duration, roundTime time.Duration, rate, capacity int) (rejectedCount, certifiedCount int) {
-	const step = 100 * time.Millisecond
+// run offers rate orders a second, and returns how many were rejected and certified, and the longest backlog.
+func (m *logModel) run(duration time.Duration, rate int) (rejectedCount, certifiedCount, maxLength int) {
+	const step = time.Second / time.Duration(len(m.validating))
 	firstCertified := m.certified
 	for range duration / step {
 		m.now += step
 		admitted := &m.validating[int(m.now/step)%len(m.validating)]
 		m.finalized += *admitted
 		*admitted = 0
-		for range rate / 10 {
-			if m.throttle.hasCredit() {
+		for range rate / len(m.validating) {
+			if m.throttle.admitOrder(m.now) {
 				m.throttle.countOrder()
 				*admitted++
 			} else {
 				rejectedCount++
 			}
 		}
-		if m.now%roundTime == 0 && capacity > 0 {
+		maxLength = max(maxLength, int(m.finalized-m.certified))
+		if m.now >= m.roundEndTime && !m.isStopped {
 			if m.roundEnd > m.certified {
 				m.certified = m.roundEnd
 				m.throttle.recordCertification(m.finalized, m.certified, m.now)
 			}
-			m.roundEnd = min(m.finalized, m.certified+uint64(float64(capacity)*roundTime.Seconds()))
+			size := min(m.finalized-m.certified, cmp.Or(m.maxRoundSize, math.MaxUint64))
+			m.roundEnd = m.certified + size
+			m.roundEndTime = m.now + m.fixedTime + time.Duration(size)*time.Second/time.Duration(m.capacity)
 		}
 	}
-	return rejectedCount, int(m.certified - firstCertified)
+	return rejectedCount, int(m.certified - firstCertified), maxLength
 }
 
+// Without maxRoundSize, each round of an overloaded log is longer than the last.
 func TestOverloadedLogKeepsItsRateAndAShortBacklog(t *testing.T) {
 	const capacity = 1000
-	for _, roundTime := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond} {
+	for _, maxRoundSize := range []uint64{100, 700, 0} {
 		for _, rate := range []int{1100, 1500, 2000, 5000} {
-			var m logModel
-			m.run(time.Minute, roundTime, rate, capacity)
-			for range 10 {
-				if _, count := m.run(7*time.Second, roundTime, rate, capacity); count < 7*capacity*95/100 || m.finalized-m.certified > 5*capacity {
-					t.Errorf("at %d/s in rounds of %v, %d entries were certified in 7 s and %d wait", rate, roundTime, count, m.finalized-m.certified)
-				}
+			m := logModel{capacity: capacity, maxRoundSize: maxRoundSize}
+			m.run(time.Minute, capacity/2)
+			m.run(2*time.Minute, rate)
+			if _, count, maxLength := m.run(2*time.Minute, rate); count < 120*capacity*95/100 || maxLength > 14*capacity {
+				t.Errorf("at %d/s in rounds of up to %d, %d entries were certified in 120 s, and up to %d waited", rate, maxRoundSize, count, maxLength)
 			}
-			m.run(10*time.Second, roundTime, capacity*8/10, capacity)
-			if count, _ := m.run(time.Minute, roundTime, capacity*8/10, capacity); count > 0 {
-				t.Errorf("10 s after %d/s in rounds of %v, %d orders were rejected", rate, roundTime, count)
+			m.run(20*time.Second, capacity*8/10)
+			if count, _, _ := m.run(time.Minute, capacity*8/10); count > 0 {
+				t.Errorf("20 s after %d/s in rounds of up to %d, %d orders were rejected", rate, maxRoundSize, count)
 			}
 		}
 	}
 }
 
-func TestOutagesAndLongRoundsThrottleNoOrder(t *testing.T) {
+func TestOutageThrottlesNoOrder(t *testing.T) {
 	const rate = 1000
-	for _, roundTime := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 5 * time.Second} {
-		var m logModel
+	for _, maxRoundSize := range []uint64{1000, 0} {
+		m := logModel{fixedTime: 100 * time.Millisecond, capacity: 3 * rate / 2, maxRoundSize: maxRoundSize}
 		for _, outage := range []time.Duration{0, 2 * time.Second, 10 * time.Second, time.Minute} {
-			during, _ := m.run(outage, roundTime, rate, 0)
-			if after, _ := m.run(5*time.Minute, roundTime, rate, rate*5/4); during+after > 0 {
-				t.Errorf("with rounds of %v and an outage of %v, %d orders were rejected", roundTime, outage, during+after)
+			m.isStopped = true
+			during, _, _ := m.run(outage, rate)
+			m.isStopped = false
+			if after, _, _ := m.run(5*time.Minute, rate); during+after > 0 {
+				t.Errorf("in rounds of up to %d and after an outage of %v, %d orders were rejected", maxRoundSize, outage, during+after)
 			}
 		}
+	}
+}
+
+func TestLogWithLongRoundsAndSpareCapacityIsNotThrottledForLong(t *testing.T) {
+	m := logModel{fixedTime: 5 * time.Second, capacity: 100_000}
+	for rate := 200; rate <= 2000; rate += 200 { // The backlog grows in each round.
+		m.run(5*time.Second, rate)
+	}
+	m.run(time.Minute, 2000)
+	if count, _, _ := m.run(time.Minute, 2000); count > 0 {
+		t.Errorf("%d orders were rejected", count)
 	}
 }
 
@@ -83,7 +109,7 @@ func TestSlowSequencerLimitsNewOrders(t *testing.T) {
 	f := newFixture(t)
 	f.createReadyOrder("a.test")
 	f.maxSpanSize = 25 // 100 entries a second
-	for range 20 * 200 {
+	for range 30 * 200 {
 		shardapi.CreateOrder.Go(f.caller, f.newOrderRequest("a.test"), 10*time.Second, func(reply *shardapi.OrderReply, err error) {
 			if errors.Is(err, rpc.ErrOverloaded) {
 				return
@@ -94,7 +120,7 @@ func TestSlowSequencerLimitsNewOrders(t *testing.T) {
 		})
 		f.environment.Run(time.Second / 200)
 	}
-	if finalized, certified := f.shard.state.Streams.CountEntries(); certified < 1700 || finalized-certified > 500 {
-		t.Errorf("%d of %d entries are certified after 20 s, expected at least 1700 and a backlog of at most 500", certified, finalized)
+	if finalized, certified := f.shard.state.Streams.CountEntries(); certified < 2550 || finalized-certified > 800 {
+		t.Errorf("%d of %d entries are certified after 30 s, expected at least 2550 and a backlog of at most 800", certified, finalized)
 	}
 }
