@@ -8,8 +8,9 @@ const (
 	targetDrainTime, targetRoundCount = 6 * time.Second, 3
 	// A sample lasts from one certification to the first after minSampleTime.
 	minSampleTime = 500 * time.Millisecond
-	// Throttling starts once the backlog has grown in every sample for minGrowthTime, after a first such sample, which may be an outage.
-	minGrowthTime = 1500 * time.Millisecond
+	// Throttling starts once the backlog has exceeded its target and not shrunk for minExcessTime. That counts from the end of the first
+	// such sample, which may be an outage, and outlasts the slow start of a new sequencer leader.
+	minExcessTime = 5 * time.Second
 	// minThrottledBacklog is the size below which a backlog is too small to start it.
 	minThrottledBacklog = 128
 	// The rate of new orders is that of the log, times a factor within these bounds.
@@ -20,12 +21,13 @@ const (
 // (journal/log-backpressure.md). It never starts during an outage, after which a log with spare capacity catches up by itself.
 // All times are monotonic.
 type orderThrottle struct {
-	// The current sample has started at sampleTime with these counts. previous describes the one before.
-	sampleTime                    time.Duration
-	sampleCertified, sampleLength uint64
-	previous                      certificationSample
-	// growthTime is the end of the first of the latest samples in which the backlog has grown, or 0.
-	growthTime time.Duration
+	// The current sample has started at sampleTime with sampleCertified entries. previous describes the one before.
+	sampleTime      time.Duration
+	sampleCertified uint64
+	previous        certificationSample
+	// Since excessTime, unless that is 0, the backlog has exceeded its target and excessLength.
+	excessTime   time.Duration
+	excessLength uint64
 	// fixedRoundTime is the duration of a sample that throttling has failed to shorten, or 0.
 	fixedRoundTime time.Duration
 
@@ -51,17 +53,13 @@ func (t *orderThrottle) recordCertification(finalized, certified uint64, now tim
 		t.refillCredit(now)
 		t.finishSample(certificationSample{float64(certified - t.sampleCertified), now - t.sampleTime}, length, now)
 	}
-	t.sampleTime, t.sampleCertified, t.sampleLength, t.hasRejected = now, certified, length, false
+	t.sampleTime = now
+	t.sampleCertified = certified
+	t.hasRejected = false
 }
 
 // finishSample takes the length of the backlog at the end of sample.
 func (t *orderThrottle) finishSample(sample certificationSample, length uint64, now time.Duration) {
-	switch {
-	case length <= t.sampleLength || length < minThrottledBacklog:
-		t.growthTime = 0
-	case t.growthTime == 0:
-		t.growthTime = now
-	}
 	t.fixedRoundTime = min(t.fixedRoundTime, 2*sample.duration)
 	if t.rate > 0 && sample.entryCount < 0.7*t.previous.entryCount && sample.duration > t.previous.duration*9/10 {
 		t.fixedRoundTime = min(sample.duration, t.previous.duration)
@@ -71,9 +69,16 @@ func (t *orderThrottle) finishSample(sample certificationSample, length uint64, 
 	t.previous = sample
 	factor := logRate * max(targetDrainTime, targetRoundCount*t.fixedRoundTime).Seconds() / float64(length+1)
 	switch {
+	case factor >= 1 || length < minThrottledBacklog:
+		t.excessTime = 0
+	case t.excessTime == 0 || length <= t.excessLength:
+		t.excessTime = now
+		t.excessLength = length
+	}
+	switch {
 	case factor >= maxRateFactor && !t.hasRejected:
 		t.rate = 0
-	case t.rate > 0 || factor < 1 && t.growthTime != 0 && now-t.growthTime >= minGrowthTime:
+	case t.rate > 0 || t.excessTime != 0 && now-t.excessTime >= minExcessTime:
 		t.rate = max(logRate*min(max(factor, minRateFactor), maxRateFactor), 1)
 	}
 }

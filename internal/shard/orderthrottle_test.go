@@ -94,6 +94,20 @@ func TestOutageThrottlesNoOrder(t *testing.T) {
 	}
 }
 
+func TestSlowStartOfASequencerLeaderThrottlesNoOrder(t *testing.T) {
+	const rate = 1000
+	m := logModel{fixedTime: 100 * time.Millisecond, capacity: 3 * rate}
+	m.run(time.Minute, rate)
+	m.isStopped = true
+	m.run(2*time.Second, rate)
+	m.isStopped, m.maxRoundSize = false, rate/40
+	during, _, _ := m.run(4*time.Second, rate)
+	m.maxRoundSize = 0
+	if after, _, _ := m.run(time.Minute, rate); during+after > 0 {
+		t.Errorf("%d orders were rejected", during+after)
+	}
+}
+
 func TestLogWithLongRoundsAndSpareCapacityIsNotThrottledForLong(t *testing.T) {
 	m := logModel{fixedTime: 5 * time.Second, capacity: 100_000}
 	for rate := 200; rate <= 2000; rate += 200 { // The backlog grows in each round.
