@@ -135,11 +135,18 @@ func (o *periodObserver) observe(period time.Duration) {
 	}
 }
 
-func (o *periodObserver) getBatchDelay() time.Duration {
+func (o *periodObserver) getPeriod() time.Duration {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if time.Since(o.lastTime) > rateWindow {
 		return 0
 	}
-	return computeDelay(o.period, arrivalMargin)
+	return o.period
+}
+
+func (o *periodObserver) getBatchDelay() time.Duration {
+	if period := o.getPeriod(); period > 0 {
+		return computeDelay(period, arrivalMargin)
+	}
+	return 0
 }

@@ -117,6 +117,9 @@ func (s *Server) addSocket(socket io.Closer) (closeAndRemove func()) {
 // send next. It returns 0 while no client has a batch period.
 func (s *Server) GetBatchDelay() time.Duration { return s.periods.getBatchDelay() }
 
+// GetBatchPeriod returns the shortest batch period of the busy clients, or 0.
+func (s *Server) GetBatchPeriod() time.Duration { return s.periods.getPeriod() }
+
 // SetSuspension fails all pending calls with ErrUnavailable and rejects later ones, until it is
 // called with nil. Callers of a stalled node then go elsewhere, and keep their connections.
 func (s *Server) SetSuspension(cause error) {

@@ -105,7 +105,7 @@ func (a *runAdmitter) handleSubmit(run *sequencerapi.Run, encoded []byte, reply 
 		}
 	}
 	a.proposedEntryCount += entryCount
-	nextRunDelay := l.certifier.scheduler.scheduleRun(run.Shard, entryCount)
+	nextRunDelay := l.certifier.scheduler.scheduleRun(run.Shard, entryCount, run.BatchPeriod)
 	finish := func(result any, err error) {
 		a.proposedEntryCount -= entryCount
 		if err == nil {

@@ -7,6 +7,9 @@ const (
 	maxIntervalFactor = 10
 	// entriesPerRound is the number of entries that pay for one round. It trades latency for CPU time (journal/pipelined-rounds.md).
 	entriesPerRound = 400
+	// Frontends with a longer batch period than basePeriod have made that trade too, because their orders wait for distant sites
+	// or for the CPU. Their entries pay proportionally less.
+	basePeriod = 10 * time.Millisecond
 	// maxEntryCredit is the number of entries that get the shortest slots after an idle period.
 	maxEntryCredit = 120
 	// creditPerSlot is the credit that accrues in one longest slot. It is the rate of a client that awaits each certificate.
@@ -29,6 +32,15 @@ type roundBudget struct {
 	// lastIntervals are the last two results of startSlot. The runs that arrive at slotTime have the entries of the earlier one.
 	lastIntervals [2]time.Duration
 	entryCount    uint64 // since slotTime
+	// batchPeriod is the shortest of the runs since slotTime, or of the last slot with entries.
+	batchPeriod time.Duration
+}
+
+func (b *roundBudget) countRun(entryCount uint64, batchPeriod time.Duration) {
+	if b.entryCount == 0 || batchPeriod < b.batchPeriod {
+		b.batchPeriod = batchPeriod
+	}
+	b.entryCount += entryCount
 }
 
 // startSlot returns the length of a slot that starts at now.
@@ -40,7 +52,7 @@ func (b *roundBudget) startSlot(now time.Duration) time.Duration {
 	b.slotTime, b.entryCount = now, 0
 	interval := b.minInterval
 	if b.credit < 1 {
-		roundRate := 1/maxSeconds + b.entryRate/entriesPerRound
+		roundRate := 1/maxSeconds + b.entryRate/entriesPerRound*basePeriod.Seconds()/max(b.batchPeriod, basePeriod).Seconds()
 		interval = max(time.Duration(float64(time.Second)/roundRate), b.minInterval)
 	}
 	b.lastIntervals = [2]time.Duration{b.lastIntervals[1], interval}
@@ -106,12 +118,12 @@ func (s *runScheduler) getTolerance() time.Duration { return s.budget.minInterva
 
 // scheduleRun records the arrival of a run of shard, and returns the time until its next one is due. The caller
 // then calls addRun.
-func (s *runScheduler) scheduleRun(shard uint16, entryCount uint64) (nextRunDelay time.Duration) {
+func (s *runScheduler) scheduleRun(shard uint16, entryCount uint64, batchPeriod time.Duration) (nextRunDelay time.Duration) {
 	now := s.loop.Monotonic()
 	if now >= s.nextSlotTime-s.getTolerance() {
 		s.openSlot()
 	}
-	s.budget.entryCount += entryCount
+	s.budget.countRun(entryCount, batchPeriod)
 	delete(s.awaitedShards, shard)
 	s.dueTimes[shard] = s.nextSlotTime
 	return s.nextSlotTime - now

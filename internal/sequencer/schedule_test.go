@@ -28,6 +28,30 @@ func TestRoundRateFollowsTheLoad(t *testing.T) {
 	}
 }
 
+func TestShortestBatchPeriodSetsTheRoundRate(t *testing.T) {
+	const millisecond = time.Millisecond
+	budget, now := roundBudget{minInterval: 50 * millisecond}, time.Duration(0)
+	for _, test := range []struct {
+		periods           [2]time.Duration
+		expectedRoundRate float64
+	}{
+		{[2]time.Duration{20 * millisecond, 40 * millisecond}, 7}, {[2]time.Duration{40 * millisecond, 40 * millisecond}, 4.5},
+		{[2]time.Duration{20 * millisecond, 10 * millisecond}, 12}, {[2]time.Duration{0, 40 * millisecond}, 12},
+	} {
+		var interval time.Duration
+		for range 200 {
+			interval = budget.startSlot(now)
+			for _, period := range test.periods {
+				budget.countRun(uint64(2000*interval.Seconds()+0.5), period)
+			}
+			now += interval
+		}
+		if roundRate := 1 / interval.Seconds(); roundRate < 0.98*test.expectedRoundRate || roundRate > 1.02*test.expectedRoundRate {
+			t.Errorf("4,000 entries/s with the periods %v gave %v rounds/s, expected %v", test.periods, roundRate, test.expectedRoundRate)
+		}
+	}
+}
+
 func TestIdlePeriodPermitsABoundedBurstOfRounds(t *testing.T) {
 	budget, now := roundBudget{minInterval: 50 * time.Millisecond}, 24*time.Hour
 	budget.startSlot(now)

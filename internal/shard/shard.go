@@ -25,6 +25,8 @@ type Config struct {
 	Sequencers []Sequencer
 	// IssuanceRetention is how long issuance records and their evidence are kept.
 	IssuanceRetention time.Duration
+	// GetBatchPeriod, unless it is nil, returns Run.BatchPeriod.
+	GetBatchPeriod func() time.Duration
 }
 
 // Shard is one replica of a shard. Unless a method says otherwise, it must be called on the loop.

@@ -109,6 +109,9 @@ func (s *submitter) submitRun() {
 	if s.loop.CheckClock() == nil {
 		run.Time = s.loop.Now().Unix()
 	}
+	if s.config.GetBatchPeriod != nil {
+		run.BatchPeriod = s.config.GetBatchPeriod()
+	}
 	run.IsRestored = run.Epoch != s.state.Streams.GetOpen(s.caIndex).Epoch
 	s.submitting = true
 	startTime := s.loop.Monotonic()

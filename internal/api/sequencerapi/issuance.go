@@ -57,6 +57,8 @@ type Run struct {
 	DecidedSequence uint64
 	// IsRestored means that an override has ended Epoch, so the shard may have lost the outcome of any entry.
 	IsRestored bool
+	// BatchPeriod is that of the shard's frontends, or 0. It says how much latency they give up to save CPU time.
+	BatchPeriod time.Duration
 }
 
 // RunEntry is the log entry of one finalized order. The log receives a null entry instead if

@@ -6911,8 +6911,8 @@ func (z *RevokedSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, z.Shard)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.FirstSequence)
@@ -6927,6 +6927,7 @@ func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint64(o, z.DecidedSequence)
 	o = msgp.AppendBool(o, z.IsRestored)
+	o = msgp.AppendDuration(o, z.BatchPeriod)
 	return
 }
 
@@ -7008,6 +7009,14 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BatchPeriod, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BatchPeriod")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7026,7 +7035,7 @@ func (z *Run) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

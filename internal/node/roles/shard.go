@@ -16,6 +16,7 @@ func (e *Environment) startShard() (*Role, error) {
 			Number:            uint16(e.Config.Member.ShardIndex),
 			Sequencers:        e.listShardSequencers(e.Config.Cluster),
 			IssuanceRetention: e.Config.Cluster.ACME.GetEvidenceRetention(),
+			GetBatchPeriod:    e.Network.Server.GetBatchPeriod,
 		})
 	})
 	if err != nil {
