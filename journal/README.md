@@ -106,6 +106,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [What end-to-end ACME tests changed](acme-conformance.md)
 - [A frontend acknowledged most requests in a packet of their own](frontend-packets.md)
 - [DNS queries on one TCP connection](dns-stream.md)
+- [What the frontend's sockets, TLS and runtime can still give](frontend-lower-layers.md)
 - [What each change of the frontend gains by itself](frontend-switches.md)
 - [The calls of an order](order-calls.md)
 

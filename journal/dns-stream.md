@@ -37,7 +37,7 @@ I had expected a limit of 32 in Unbound. It showed none, and its responses share
 
 The storm mix at 500 renewals/s, from a capture. DNS had 10.9 packets for each renewal, and now has 1.4 with the test resolver, which writes every 2 ms. That is about 700 a second at any higher rate too.
 
-The frontend's CPU time for each request, beside an unchanged one [in the same cluster](frontend-switches.md), at 300 renewals/s each on 4 busy cores: **0.946, 0.939, 0.962.** That is on loopback, without the 150 µs of the packets.
+The frontend's CPU time for each request, beside an unchanged one [in the same cluster](frontend-switches.md), at 300 renewals/s each on 4 busy cores: **0.946, 0.939, 0.962.** On an idle machine the frontend without it took [3 to 8% more](frontend-lower-layers.md). That is on loopback, without the estimated 150 µs of the packets.
 
 Real resolvers with name servers 300 ms away, and CAA checks of new domains. Unbound has `deploy/unbound.conf`. One run each:
 
