@@ -82,9 +82,9 @@ func TestStormScriptDoesNotWaitForAFileThatNoStepWrites(t *testing.T) {
 	}
 }
 
-func TestStormScriptFindsOutages(t *testing.T) {
+func TestStormScriptExamples(t *testing.T) {
 	t.Parallel()
-	if output, err := exec.Command("python3", "-m", "doctest", "../scripts/storm_outages.py").CombinedOutput(); err != nil {
+	if output, err := exec.Command("python3", "-m", "doctest", "../scripts/storm_outages.py", "../scripts/storm_table.py").CombinedOutput(); err != nil {
 		t.Errorf("doctest ended with %v:\n%s", err, output)
 	}
 }

@@ -40,7 +40,7 @@ PROFILE_SECONDS = 15
 MIRROR_STALL_SECONDS = 300
 # A generator needs about this many connections for each order per second, when the log stops for 10 s.
 CONNECTIONS_PER_RATE = 10
-# A run in which a generator started orders later than this has measured the generator.
+# A generator that starts orders later than this takes a noticeable part of their 10 s.
 MAX_LAG_SECONDS = 1
 
 Task = collections.abc.Callable[[], object]
@@ -378,8 +378,9 @@ mirrors = {format_nodes("mirror", format_mirror)}
             return f"{node.name} does not respond"
         if not status["ready"] and (self.hosts["resolver"] or not node.name.startswith("frontend")):  # Otherwise a frontend waits for the generators' DNS servers.
             return f"{node.name} is not ready; its log ends with {read_last_lines(self.output / f'{node.name}.log')[-1:]}"
-        if status.get("leader") and not status["wal_archive"]["complete"]:
-            return f"the WAL archive of {node.name} is incomplete"
+        replicas = [fetch_status(replica) for replica in self.nodes if node.group and replica.group == node.group]
+        if replicas and not any(replica.get("leader") and replica["wal_archive"]["complete"] for replica in replicas):
+            return f"{node.group} has no leader with a complete WAL archive"
         return ""
 
     def run(self) -> None:
@@ -514,6 +515,7 @@ mirrors = {format_nodes("mirror", format_mirror)}
         self.run_tasks([functools.partial(collect_results, host) for host in hosts], len(hosts))
         reports = sorted(self.output.glob("machines/load-*.json"))
         self.run_simulator("merge", *reports, "--json", self.output / "storm.json")
+        self.activity = f"collected the results of {len(hosts) - len(missing)} of {len(hosts)} machines; computing the tables"
         storm_table.print_tables(sorted(self.output.glob("machines/samples-*.gz")), 0, self.arguments.duration)
         print_generators(reports)
         print("\nThe monitor's last lines:", *read_last_lines(self.output / "monitor.log")[-12:], sep="\n")
@@ -589,11 +591,15 @@ mirrors = {format_nodes("mirror", format_mirror)}
 
 def print_generators(report_paths: list[pathlib.Path]) -> None:
     """Prints whether the generators kept up. Otherwise the run's misses are not all the CA's."""
-    summaries = {path.stem.removeprefix("load-"): json.loads(path.read_text())["summary"] for path in report_paths}
-    storm_table.print_table("Generators", ["Generator", "Within 10 s", "Dropped", "Longest lag, s"], (
-        [host, f"{summary['fraction_within_10_seconds']:.2%}", str(summary["generator_misses"]), f"{summary['generator_lag_seconds']:.2f}"] for host, summary in summaries.items()))
-    late_count = sum(summary["generator_misses"] > 0 or summary["generator_lag_seconds"] > MAX_LAG_SECONDS for summary in summaries.values())
-    print(f"\n{late_count} of {len(summaries)} generators dropped orders or lagged by more than {MAX_LAG_SECONDS} s.")
+    rows, late_count = [], 0
+    for path in report_paths:
+        report = json.loads(path.read_text())
+        summary, late_second_count = report["summary"], sum(second["generator_lag_seconds"] > MAX_LAG_SECONDS for second in report["timeline"])
+        late_count += bool(summary["generator_misses"] or late_second_count)
+        rows.append([path.stem.removeprefix("load-"), f"{summary['fraction_within_10_seconds']:.2%}", str(summary["generator_misses"]),
+                     f"{summary['generator_lag_seconds']:.2f}", str(late_second_count)])
+    storm_table.print_table("Generators", ["Generator", "Within 10 s", "Dropped", "Longest lag, s", f"Seconds with a lag over {MAX_LAG_SECONDS} s"], rows)
+    print(f"\n{late_count} of {len(rows)} generators dropped orders or lagged by more than {MAX_LAG_SECONDS} s.")
 
 
 def read_machines(path: pathlib.Path) -> dict[str, list[str]]:

@@ -11,6 +11,8 @@ import math
 import pathlib
 import re
 
+import storm_samples
+
 # A node has finished its share once it has delivered this fraction of all that it delivers.
 FINISHED_FRACTION = 0.9999
 DOWNLOADS = r'mtca_frontend_requests_total\{endpoint="cert\w*",status="200"\}'
@@ -53,6 +55,7 @@ def read_machine(path: pathlib.Path, start_second: float, end_second: float) -> 
     machine = Machine(path.name.removeprefix("samples-").removesuffix(".gz"))
     previous: dict[str, float] = {}
     previous_time = 0.0
+    sampled_families: set[tuple[str, bool, bool]] = set()
     with gzip.open(path, "rt") as file:
         for sample in map(json.loads, file):
             is_measured = bool(previous) and start_second <= (previous_time + sample["time"]) / 2 <= end_second
@@ -60,7 +63,7 @@ def read_machine(path: pathlib.Path, start_second: float, end_second: float) -> 
             machine.seconds += sample["time"] - previous_time if is_measured else 0
             for key, value in sample["counters"].items():
                 source, _, quantity = key.partition(" ")
-                earlier = previous.get(key, 0 if previous else value)
+                earlier = previous.get(key, 0 if get_family(key) in sampled_families else value)
                 increase = value - earlier if value >= earlier else value  # A restarted process counts from 0.
                 if is_measured:
                     machine.increases[source, quantity] += increase
@@ -71,8 +74,19 @@ def read_machine(path: pathlib.Path, start_second: float, end_second: float) -> 
                 if is_measured or source == "machine":
                     machine.gauges[source, quantity].append(value)
             previous |= sample["counters"]
+            sampled_families |= set(map(get_family, sample["counters"]))
             previous_time = sample["time"]
     return machine
+
+
+def get_family(key: str) -> tuple[str, bool, bool]:
+    """Returns what the counters have in common that a sample has or lacks together. A new one of a sampled family started at 0.
+
+    >>> get_family('frontend-1 mtca_wait_seconds_bucket{le="1"}'), get_family("frontend-1 user")
+    (('frontend-1', True, True), ('frontend-1', False, False))
+    """
+    source, _, quantity = key.partition(" ")
+    return source, quantity.startswith(storm_samples.METRIC_PREFIXES), "_bucket{" in quantity
 
 
 def get_group(node: str) -> str:
