@@ -11,7 +11,8 @@ has three of them and five frontends, at 10,000/s.
 5321a549 ran on virtual AMD EPYC machines with IFMA, whose traffic passes through a tunnel that uses their cores. The servers had 70 cores: 5 frontends of 8, 3 shard machines of 5 with 3 shards, 3 sequencer replicas, a reader and an archive of 2, and
 5 mirrors of 1 at [the storm's distances](../docs/performance.md#the-storm). 7 generators had 5 cores each, 2 resolvers 2, and the auditor 4. The population was 6 million. The cluster was held for 21 minutes, which took 31.5 core-hours.
 
-Each column is one run, without retries. In the first, the sequencer's leader was killed at second 70 and a shard's at 140, each for 30 s, a landmark followed, and the three nearest mirrors were cut off from 302.8 to 312.7. The second had no fault.
+Each column is one run, without retries. In the first, the sequencer's leader was killed at second 70 and a shard's at 140, each for 30 s, and the three nearest mirrors were cut off from 302.8 to 312.7.
+Providers downloaded landmark-relative certificates from second 40 to 180, and about 10,000 a second from 280 on. The second had no fault.
 
 | | 10,000/s for 360 s | 14,000/s for 120 s |
 |---|---|---|
@@ -94,7 +95,7 @@ No function of a process has over 4% by itself.
 ## What it shows
 1. **The rate fits.** At their share of 300 cores, frontends were busy for 50% of the time and shards for 41%. No leader moved without a fault, although one shard machine's host withheld 31% at times.
 2. **The kill of the sequencer's leader alone broke the 99%.** The election took 0.85 s and deliveries fell to a quarter for 3 s. No order was late, but 8,169 new ones were rejected as "issuance is overloaded".
-3. **The cluster recovered from the cut,** and so did the generators. Deliveries resumed within a second, and the backlog took 3 s. All frontends reached their 13,750 connections, and a generator 11,800 descriptors.
+3. **The cluster recovered from the cut,** and so did the generators. Deliveries resumed within a second, and the backlog took 3 s. Frontends reached their 13,750 connections, and a generator 11,800 descriptors.
 4. **A slow frontend rejects admitted orders.** The first run's 13,300 "service is overloaded" all came from the frontend whose host withheld 34%, and 9,400 of them were polls, challenges, finalizations and downloads.
 5. **A starved frontend collapses.** At 14,000/s one host withheld 60 to 70% for 15 s. Its frontend used 1.6 to 4.2 cores, and delivered 2 to 173/s. The others then reached their descriptors' limit. Healthy ones delivered 3,200 to 3,500/s.
 6. **The restarted sequencer replica took 21 s to join,** against 1 s for a shard's. It then needed no snapshot.
