@@ -70,11 +70,14 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The upgrade from the first version](upgrade.md) †
 - [The archive's log had no bound on its objects](archive-object-count.md)
 - [The fixed cost of a Raft entry](raft-entry-cost.md)
+- [Load moved leaders](transfers-under-load.md)
+- [Snapshots that skip unchanged files](incremental-snapshots.md)
 
 ## Shards
 
 - [A shard's store for an aged population](shard-store.md)
 - [A shard's cost grew with the length of a run](long-running-shards.md)
+- [What a shard's compactions rewrite](base-level.md)
 - [The state of a shard](shard-state.md)
 - [A shard without compaction](shard-storage.md) †
 - [Retiring a shard or a frontend](shard-retirement.md) †
@@ -85,6 +88,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Rate limits are counted in the shards](rate-limits-in-shards.md)
 - [Calls between nodes, and rate limits](rpc-and-quotas.md)
 - [Frames on TLS, and one batch period](batch-period.md)
+- [Calls that waited for a second batch period](late-requests.md)
 - [Where the operator's rules are stored](rules-on-every-account-shard.md)
 - [Point reads of a shard without Pebble's cache](shard-point-reads.md)
 
