@@ -44,7 +44,14 @@ Pooled orders at 5,000/s have a period of 10 ms, at which A never applies. Two c
 | B | 5.9, 6.0, 5.9 | 6.2, 6.2, 6.2 | 1,371, 1,394, 1,316 | 0.305, 0.302, 0.299 | 0.392, 0.384, 0.384 |
 | **B, C** | 5.7, 5.6, 5.4 | 6.2, 6.3, 5.8 | 1,381, 1,369, 1,323 | 0.302, 0.302, 0.296 | 0.388, 0.388, 0.373 |
 
+## On separate machines
+
+With all four, three shards at 3,250 renewals/s each and 5 frontends, a read's handler took 22 ms and a commit's 31. That cluster was less loaded than the storm's, so the figures do not isolate these changes.
+
 ## What is left
+
+**The archive's one call at a time is next.** In that run, a read took about twice as long as an append to the archive, in each 5 s: 9 ms at appends of 3, and 28 at 13. A read needs a call that started after it, so it first waits for the
+append in progress, and a commit waits for the reads' check. A check beside an append would have to accept the head that this append may be writing. That changes the fencing, and was not built.
 
 The caller now waits mostly for its own frame: 20 of a read's 25 ms at a period of 40. A pooled commit takes 10 ms in its handler, for the margin, a follower's write, the archive's write and applying, one after the other. So the call after it misses
 the next frame of 10 ms. **These changes do not bring the pooled p99 to 0.3 s.** Only fewer calls or a shorter round of the log can.
