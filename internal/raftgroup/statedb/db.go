@@ -122,6 +122,7 @@ func Open(config Config, fence *Fence, path string, create bool) (*DB, error) {
 		}
 	}
 	db, err := pebble.Open(path, options)
+	pacer.isStarted.Store(true)
 	if fenceErr := fence.GetError(); fenceErr != nil {
 		if err == nil {
 			pacer.stop()

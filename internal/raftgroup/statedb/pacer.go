@@ -29,6 +29,8 @@ const (
 type compactionPacer struct {
 	vfs.FS
 	pause, runningCount atomic.Int64
+	// isStarted is false while the database is being opened, which waits for a compaction that is due.
+	isStarted atomic.Bool
 	// After stop there are no pauses. Closing a database waits for its compactions.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -74,7 +76,10 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	for f.unpacedBytes += len(data); f.unpacedBytes >= pacedChunkSize; f.unpacedBytes -= pacedChunkSize {
+	if f.pacer.isStarted.Load() {
+		f.unpacedBytes += len(data)
+	}
+	for ; f.unpacedBytes >= pacedChunkSize; f.unpacedBytes -= pacedChunkSize {
 		_ = timeutil.Sleep(f.pacer.ctx, time.Duration(f.pacer.pause.Load())) // It fails only after stop.
 	}
 	return f.output.Write(data)

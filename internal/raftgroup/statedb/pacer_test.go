@@ -52,3 +52,30 @@ func TestCompactionsAreSpreadOverTimeAndKeepUp(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenWaitsForNoPacedCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, random := vfs.NewMem(), rand.NewChaCha8([32]byte{})
+		config := Config{Logger: slog.New(slog.DiscardHandler), Tune: func(options *pebble.Options) { options.DisableAutomaticCompactions = true }}
+		state, err := Open(config, NewFence(disk, func(error) {}), "state", true)
+		testutil.RequireNoError(t, err)
+		for range 8 {
+			for range 256 {
+				var record [1024]byte
+				_, _ = random.Read(record[1:])
+				testutil.RequireNoError(t, state.Pebble.Set(record[:3], record[:], pebble.NoSync))
+			}
+			testutil.RequireNoError(t, state.Flush())
+		}
+		testutil.RequireNoError(t, state.Close())
+
+		config.Tune = nil
+		start := time.Now()
+		state, err = Open(config, NewFence(disk, func(error) {}), "state", false)
+		testutil.RequireNoError(t, err)
+		if duration := time.Since(start); duration > 0 {
+			t.Errorf("opening waited %v for a compaction", duration)
+		}
+		testutil.RequireNoError(t, state.Close())
+	})
+}
