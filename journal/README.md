@@ -28,6 +28,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Keys in a PKCS #11 token](pkcs11.md)
 - [Compressed runs in the sequencer's Raft log](compressed-runs.md)
 - [Where an order waits for the log](order-latency.md)
+- [Certification in a storm, and the log's cost at ordinary rates](certification-in-a-storm.md)
 
 ## Mirrors
 

@@ -16,6 +16,9 @@ until the run ended. The group had no spare replica for 11 minutes.
 log starts, and they keep the same. A follower whose applied index has reached that start answers an offer with an acknowledgment. A download waits for its
 source as long as it has run, up to the 30 s after which the export expires.
 
+On real processes at 50,000 entries/s, in one run each, the leader was killed for 70 s. Before the fix it copied a snapshot for 15 s, and began another 1 ms after installing it, which is cause 3.
+Afterwards it was ready 18 s after its start, without a snapshot.
+
 I first wanted to keep as much log as the state has bytes, which is the break-even point. But Pebble's size depends on its background work, so the simulation
 could not replay that.
 
