@@ -114,11 +114,13 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [What the frontend's sockets, TLS and runtime can still give](frontend-lower-layers.md)
 - [What each change of the frontend gains by itself](frontend-switches.md)
 - [The calls of an order](order-calls.md)
+- [Fewer sequential waits in an order](order-waits.md)
 
 ## Overload
 
 - [Admission control](admission-control.md)
 - [A window of new orders for each shard](shard-window.md)
+- [Back pressure from a slow log](log-backpressure.md)
 - [Overload that outlasts its cause](sustained-overload.md)
 - [Overload by clients with a connection for each order](overload-with-new-connections.md)
 - [The batch period during a backlog](batch-period-in-a-backlog.md)

@@ -41,3 +41,20 @@ cores and from the fix; no profile was taken.
 
 Such downloads now run off the loop and bypass the cache, and a frontend has at most 512 in progress. Together: no miss, and a p99 of
 2.33 s. The peak of 2R remains, which a landmark every 20 s causes. An hourly landmark spreads a storm of 800 s over 30 minutes, which is 0.44R.
+
+## A locator in the URL
+In [the storm](storm-table-1.md), providers asked 21,000 times a second before the landmark existed. That is one request for each certificate, which the draft's flow requires, so it can be made cheap but not rare. Each took a
+linearizable read with two scans, and a reader's call. The frontend that served the standalone certificate has all it needs, but a load balancer sends the next request elsewhere.
+
+The URL now has the serial number, the position of the issuance record, and a checksum that includes the account. A 202 needs no shard, and one reader's reply serves the later serial numbers for a second. The download reads one record, whose account and
+inclusion proof are checked, and gets 202 while the shard's window is congested. Any mismatch, and a URL without a locator, reads the order as before. A forged locator therefore learns only whether a landmark covers a serial number.
+
+Three paired runs of 5,160 renewals at 200/s, with a landmark every 12 s, so that a third of the requests are downloads:
+
+| | Before | After |
+|---|---|---|
+| Calls to shards for these requests | 3,659, 3,604, 3,966 | 1,289, 1,230, 1,425 |
+| Calls to readers | 3,648, 3,602, 3,966 | 1,930, 1,888, 2,096 |
+| The frontends' µs for each renewal | 2,320, 2,304, 2,388 | 2,271, 2,218, 2,254 |
+
+The shards' CPU time did not change at that rate, where all orders are cached.

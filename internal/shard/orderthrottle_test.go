@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -77,6 +78,17 @@ func TestOverloadedLogKeepsItsRateAndAShortBacklog(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueSuddenOverloadOfTheLogIsThrottledLate(t *testing.T) {
+	const capacity = 1000
+	m := logModel{capacity: capacity}
+	m.run(time.Minute, capacity/2)
+	var violation error
+	if _, _, maxLength := m.run(2*time.Minute, 3*capacity); maxLength > 10*capacity {
+		violation = fmt.Errorf("the backlog needed %d s", maxLength/capacity)
+	}
+	testutil.ExpectFailure(t, violation, `the backlog needed (\d+) s`, testutil.Severity{Min: 30, Max: 120})
 }
 
 func TestOutageThrottlesNoOrder(t *testing.T) {
