@@ -15,6 +15,18 @@ in 23 s, relative to the unchanged frontend. The variants changed places between
 **An HTTP/2 handler that writes its own response,** without a second goroutine and without yielding on a connection with under 8 streams, cost 1.018, 1.030 and 1.021 on 4 saturated cores. I had expected 0.99.
 The yield probably puts several responses into one write even there. It was not kept.
 
+## Threads and ticks
+
+Some frontends of those runs had 6 to 8 threads for 2 cores of work, so I suspected that each collection makes the governor double them. Four frontends, measured for 16 s, with 1,750 renewals/s or 2,250 pooled orders/s each:
+
+| Variant | Storm mix | Pooled |
+|---|---|---|
+| No cooldown after the governor has raised its limit | 0.984, 1.005, 0.996 | 0.990, 1.012, 1.001 |
+| A fixed number of threads: 4, or 3 for pooled orders | 0.973, 1.002, 0.997 | 1.000, 1.010, 0.994 |
+| Ticks of at most 5 ms | 0.973, 1.012, 1.015 | 0.986, 0.940, 0.999 |
+
+The guess was wrong: the limit rose far only in the first run, in which the host withheld CPU time. There the fixed threads saved 3%, and their requests took 216 instead of 143 ms. The run with 0.940 had 2 threads instead of 3. Nothing was changed.
+
 ## Go's profiles are biased here
 
 `pprof` gave 4.3% to the function that encodes DNS queries, and `perf record -g -F 1777` gave it 0.07%. The likely cause is that Go's samples fall on the kernel's timer tick, while the socket loop, the DNS flush
