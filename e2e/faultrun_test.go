@@ -10,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -143,23 +144,31 @@ func (r *faultRun) waitForPublishedSize(expected uint64) {
 	})
 }
 
-// waitForPendingSeal returns the sequencer's sealed size once a mirror has that checkpoint.
-func (r *faultRun) waitForPendingSeal(sequencers, mirrors []devcluster.Node) (sealedSize uint64) {
+// reportedSizes are the details in the status of a sequencer replica or a mirror.
+type reportedSizes struct {
+	CertifiedSize uint64             `json:"certified_size"`
+	Logs          []mirror.LogStatus `json:"logs"`
+}
+
+func (r *faultRun) parseSizes(status nodeapi.Status) (sizes reportedSizes) {
+	testutil.RequireNoError(r.t, json.Unmarshal(testutil.Must(json.Marshal(status.Details)), &sizes))
+	return sizes
+}
+
+// waitForPendingSeal waits until a mirror has the checkpoint of an open round. If its responses are lost, it may never get a later one.
+func (r *faultRun) waitForPendingSeal(sequencers, mirrors []devcluster.Node) {
 	r.t.Helper()
-	waitForCondition(r.t, "a mirror has the last seal", func() bool {
+	var certifiedSize uint64
+	waitForCondition(r.t, "a mirror has a seal that is not certified", func() bool {
 		for _, status := range devcluster.CollectStatuses(r.t.Context(), slices.Concat(sequencers, mirrors)) {
-			var details struct {
-				SealedSize uint64             `json:"sealed_size"`
-				Logs       []mirror.LogStatus `json:"logs"`
-			}
-			testutil.RequireNoError(r.t, json.Unmarshal(testutil.Must(json.Marshal(status.Details)), &details))
-			if sealedSize = max(sealedSize, details.SealedSize); len(details.Logs) > 0 && sealedSize > 0 && details.Logs[0].PendingSize == sealedSize {
+			details := r.parseSizes(status)
+			certifiedSize = max(certifiedSize, details.CertifiedSize)
+			if len(details.Logs) > 0 && certifiedSize > 0 && details.Logs[0].PendingSize > certifiedSize {
 				return true
 			}
 		}
 		return false
 	})
-	return sealedSize
 }
 
 // waitForReason waits until one of nodes is not ready, with a reason that contains text.

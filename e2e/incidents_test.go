@@ -45,10 +45,11 @@ func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 	}))
 }
 
-// The same loss, of the WAL archive too, while a round is open. Usually the mirrors have its checkpoint without the entries.
+// The same loss, of the WAL archive too, while rounds are open. Usually the mirrors have a checkpoint without its entries.
 func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 	t.Parallel()
-	var lostSize uint64 // of a checkpoint whose entries no mirror has
+	var closedSize uint64
+	var restoreTime time.Time
 	var origin string
 	config := chaos.Config{Directory: t.TempDir()}
 	result := recordFaultRunWith(t, config, func(r *faultRun) {
@@ -61,8 +62,9 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 		r.waitForReason(sequencers, "have cosigned size")
 		block := r.injectFault("block-outbound", "mirror")
 		r.repairFaults(kill)
-		sealedSize := r.waitForPendingSeal(sequencers, kill.Nodes)
+		r.waitForPendingSeal(sequencers, kill.Nodes)
 		r.repairFaults(backup, block)
+		restoreTime = time.Now()
 		r.waitForReason(sequencers, "rollback detected")
 		program, configFile := testcluster.BuildProgram(t, "mtca"), sequencers[0].ConfigFile
 		logURL := strings.TrimSuffix(r.Endpoints.LogURL, "1") + "2"
@@ -71,14 +73,17 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 			if err != nil {
 				return fmt.Errorf("%w: %s", err, output)
 			}
-			if !bytes.Contains(output, fmt.Appendf(nil, "closed with %d entries", sealedSize)) {
-				lostSize = sealedSize
+			_, sizeText, _ := bytes.Cut(output, []byte("Log 1 is closed with "))
+			if _, err := fmt.Sscan(string(sizeText), &closedSize); err != nil {
+				t.Fatalf("recover printed no size of the closed log: %s", output)
 			}
 			return nil
 		})
 		r.acceptShardLosses()
-		for i := 0; lostSize > 0 && i < len(kill.Nodes); i++ {
-			runProgram(t, "", program, "admin", "discard-pending", "--yes", "--origin", origin, "--config", kill.Nodes[i].ConfigFile)
+		for i, status := range devcluster.CollectStatuses(t.Context(), kill.Nodes) {
+			if logs := r.parseSizes(status).Logs; len(logs) == 0 || logs[0].PendingSize > closedSize {
+				runProgram(t, "", program, "admin", "discard-pending", "--yes", "--origin", origin, "--config", kill.Nodes[i].ConfigFile)
+			}
 		}
 		testutil.RequireNoError(t, r.WaitUntilRecovered(t.Context()))
 		waitForCondition(t, "issuance resumes", func() bool {
@@ -86,39 +91,43 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 			return err == nil && checkpoint.Size >= 50
 		})
 	})
-	t.Logf("size of the lost checkpoint: %d", lostSize)
-	if lostSize > 0 {
-		// The checker cannot compare that checkpoint with the final log, which ends before it, so each of its uploads is one violation.
-		uploadCount := requireOneRoot(t, filepath.Join(config.Directory, chaos.HistoryDirectory), origin, lostSize)
-		for i, checkResult := range result.Promises {
-			if checkResult.Promise == check.NoFork && checkResult.Violations == uploadCount &&
-				strings.Contains(checkResult.Examples[0], "is not a subtree of the final log") {
-				result.Promises[i].Outcome = check.Passed
-			}
+	// The checker cannot compare a lost checkpoint with the final log, which ends before it, so each of its uploads is one violation.
+	uploadCount := countLostUploads(t, filepath.Join(config.Directory, chaos.HistoryDirectory), origin, closedSize, restoreTime)
+	for i, checkResult := range result.Promises {
+		if checkResult.Promise == check.NoFork && uploadCount > 0 && checkResult.Violations == uploadCount &&
+			strings.Contains(checkResult.Examples[0], "is not a subtree of the final log") {
+			result.Promises[i].Outcome = check.Passed
 		}
 	}
 	requireAudit(t, result)
 }
 
-// requireOneRoot requires that the mirrors received exactly one root for size, and returns the number of those requests.
-func requireOneRoot(t *testing.T, historyDirectory, origin string, size uint64) (requestCount int64) {
+// countLostUploads returns the number of add-checkpoint requests beyond closedSize. It requires that they precede restoreTime,
+// and have one root for each size.
+func countLostUploads(t *testing.T, historyDirectory, origin string, closedSize uint64, restoreTime time.Time) (requestCount int64) {
 	t.Helper()
-	roots := make(map[mtc.Hash]bool)
+	roots := make(map[uint64]mtc.Hash)
 	for _, path := range testutil.Must(filepath.Glob(filepath.Join(historyDirectory, "mirror-*"))) {
 		for record, err := range history.ReadFile(path) {
 			if testutil.RequireNoError(t, err); record.Mirror == nil || record.Mirror.Endpoint != "add-checkpoint" {
 				continue
 			}
 			_, note, _ := bytes.Cut(record.Mirror.Request, []byte("\n\n"))
-			if checkpoint := testutil.Must(mtc.ParseSignedCheckpoint(note)); checkpoint.Origin == origin && checkpoint.Size == size {
-				roots[checkpoint.Root] = true
-				requestCount++
+			checkpoint := testutil.Must(mtc.ParseSignedCheckpoint(note))
+			if checkpoint.Origin != origin || checkpoint.Size <= closedSize {
+				continue
 			}
+			if root, found := roots[checkpoint.Size]; found && root != checkpoint.Root {
+				t.Fatalf("the mirrors received the roots %v and %v for size %d, expected one", root, checkpoint.Root, checkpoint.Size)
+			}
+			if sendTime := record.Mirror.Call.Start; int64(sendTime) > restoreTime.UnixMicro() {
+				t.Fatalf("the restored CA sent size %d at %v, beyond the closed size %d", checkpoint.Size, sendTime, closedSize)
+			}
+			roots[checkpoint.Size] = checkpoint.Root
+			requestCount++
 		}
 	}
-	if len(roots) != 1 {
-		t.Fatalf("the mirrors received %d roots for size %d, expected 1", len(roots), size)
-	}
+	t.Logf("The log is closed at size %d, and %d checkpoints are lost.", closedSize, len(roots))
 	return requestCount
 }
 
