@@ -333,7 +333,7 @@ func TestRenewalOfAnOrderThatWasPlacedByAccountIsNotCharged(t *testing.T) {
 	})
 	node.setSecondShard(rpc.LocalCaller{Mux: upgraded, Role: rpc.RoleFrontend})
 	testutil.WaitUntil(t, time.Minute, func() error {
-		if route := node.view.Load().Routes; route[0].MayHaveOrdersPlacedByAccount() || !route[1].MayHaveOrdersPlacedByAccount() {
+		if route := node.view.Load().Routes; route[0].MayHaveOrdersPlacedByAccount() || !route[1].HasResponded() || !route[1].MayHaveOrdersPlacedByAccount() {
 			return rpc.ErrUnavailable
 		}
 		return nil
