@@ -101,7 +101,7 @@ func (l *leader) describeBacklogs() (backlogs []shardapi.Backlog) {
 // admitOrder rejects an order if the backlog of every active CA is full. A frontend rejects it if that of its own CA is.
 // It also rejects it while the throttle of that CA, which has caIndex, has no credit.
 func (l *leader) admitOrder(caIndex int) error {
-	if !l.getThrottle(caIndex).admitOrder(l.loop.Monotonic()) {
+	if finalized, certified := l.state.Streams.CountCAEntries(caIndex); !l.getThrottle(caIndex).admitOrder(finalized-certified, l.loop.Monotonic()) {
 		return l.rejectForBacklog()
 	}
 	hasRoom := func(s *submitter) bool { return s.getSequencer().Caller != nil && !s.describeBacklog().IsFull }

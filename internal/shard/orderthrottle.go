@@ -78,6 +78,8 @@ func (t *orderThrottle) finishSample(sample certificationSample, length uint64, 
 	switch {
 	case factor >= maxRateFactor && !t.hasRejected:
 		t.rate = 0
+	case factor >= maxRateFactor && t.rate > 0: // The log is no bottleneck, so logRate only shows how many admitted orders are finalized.
+		t.rate = maxRateFactor * max(t.rate, logRate)
 	case t.rate > 0 || t.excessTime != 0 && now-t.excessTime >= minExcessTime:
 		t.rate = max(logRate*min(max(factor, minRateFactor), maxRateFactor), 1)
 	}
@@ -89,7 +91,10 @@ func (t *orderThrottle) refillCredit(now time.Duration) {
 }
 
 // admitOrder reports whether a new order may be stored. If it is, countOrder must follow.
-func (t *orderThrottle) admitOrder(now time.Duration) bool {
+func (t *orderThrottle) admitOrder(backlogLength uint64, now time.Duration) bool {
+	if backlogLength == 0 { // No further sample may come.
+		t.rate = 0
+	}
 	t.refillCredit(now)
 	isAdmitted := t.rate == 0 || t.credit >= 1
 	t.hasRejected = t.hasRejected || !isAdmitted

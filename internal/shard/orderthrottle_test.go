@@ -20,11 +20,14 @@ type logModel struct {
 	capacity     int
 	maxRoundSize uint64
 	isStopped    bool
+	// Unless it is 0, only one of finalizationDivisor admitted orders is finalized.
+	finalizationDivisor int
 
 	throttle             orderThrottle
 	now                  time.Duration
 	finalized, certified uint64
 	validating           [20]uint64 // by step
+	admittedCount        int
 	// The round in progress certifies the entries below roundEnd at roundEndTime.
 	roundEnd     uint64
 	roundEndTime time.Duration
@@ -40,9 +43,11 @@ func (m *logModel) run(duration time.Duration, rate int) (rejectedCount, certifi
 		m.finalized += *admitted
 		*admitted = 0
 		for range rate / len(m.validating) {
-			if m.throttle.admitOrder(m.now) {
+			if m.throttle.admitOrder(m.finalized-m.certified, m.now) {
 				m.throttle.countOrder()
-				*admitted++
+				if m.admittedCount++; m.admittedCount%max(m.finalizationDivisor, 1) == 0 {
+					*admitted++
+				}
 			} else {
 				rejectedCount++
 			}
@@ -76,6 +81,21 @@ func TestOverloadedLogKeepsItsRateAndAShortBacklog(t *testing.T) {
 			if count, _, _ := m.run(time.Minute, capacity*8/10); count > 0 {
 				t.Errorf("20 s after %d/s in rounds of up to %d, %d orders were rejected", rate, maxRoundSize, count)
 			}
+		}
+	}
+}
+
+func TestThrottleEndsAlthoughMostOrdersAreNeverFinalized(t *testing.T) {
+	const finalizationRate = 200
+	for _, divisor := range []int{1, 3, 10, 100} {
+		m := logModel{fixedTime: 100 * time.Millisecond, capacity: finalizationRate / 3, maxRoundSize: 100, finalizationDivisor: divisor}
+		if count, _, _ := m.run(time.Minute, finalizationRate*divisor); count == 0 {
+			t.Fatalf("with the divisor %d, the slow log caused no rejection", divisor)
+		}
+		m.capacity, m.maxRoundSize = 100*finalizationRate, 0
+		m.run(10*time.Second, finalizationRate*divisor)
+		if count, _, _ := m.run(time.Minute, finalizationRate*divisor); count > 0 {
+			t.Errorf("with the divisor %d, %d orders were rejected over 10 s after the log had recovered", divisor, count)
 		}
 	}
 }
