@@ -41,7 +41,16 @@ func (c *cluster) runArchiveSeed(seed uint64) {
 	workload := startWorkload(c)
 	var faults *faultInjector
 	if seed%3 != 1 {
+		startsSuspended := seed%18 == 0 // Few random faults last long enough for a suspension.
+		if startsSuspended {
+			c.awaitCompleteArchives()
+			c.archive.IsDown = true
+			c.run(3 * time.Second)
+		}
 		faults = startFaults(c, listFaultKinds())
+		if startsSuspended {
+			faults.after(2*maxFaultLength, func() { c.archive.IsDown = false })
+		}
 		faults.kinds = append(faults.kinds, listArchiveFaultKinds()...)
 	} else {
 		c.awaitCompleteArchives()
@@ -53,12 +62,6 @@ func (c *cluster) runArchiveSeed(seed uint64) {
 	}
 	c.run(minFaultDuration + c.SampleDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
-	if seed%18 == 0 { // Few random faults last long enough for a suspension.
-		c.awaitCompleteArchives()
-		c.archive.IsDown = true
-		c.run(3 * time.Second)
-		c.archive.IsDown = false
-	}
 	workload.stop()
 	c.checkRecovery(workload.isFinished)
 
