@@ -31,3 +31,28 @@ The ratio of the delivered rates is 1.9, but overload raises both costs, so it i
 
 Several are slower than [on 27178a7](earlier-figures.md#other-endpoints), which ran on another machine: the median of a site's orders list is 16 ms instead of 8.4, and of a revocation 84 to 93 ms instead of 41. The cause was not looked for.
 The measured commit had the higher compaction threshold, which may add files to each read.
+
+## The final comparison with the second release
+
+These had a population of 10 million, on the idle machine.
+
+| Workload | Commit | CPU per certificate, µs | Frontends | Shards | Readers | Others | p99, s | Peak MiB of a node |
+|---|---|---|---|---|---|---|---|---|
+| Renewals | e9c22841 | 2,224, 2,217, 2,118 | 1,547 | 417 | 46 | 206 | 5.1, 5.1, 5.1 | 713 |
+| | 72de1a0 | 3,870, 3,987, 3,832 | 2,167 | 893 | 678 | 132 | 5.6, 5.6, 5.5 | 992 |
+| Pooled orders | e9c22841 | 1,300, 1,290, 1,163 | 784 | 295 | 37 | 174 | **0.38, 0.38, 0.40** | 565 |
+| | 72de1a0 | 1,251, 1,339, 1,286 | 949 | 221 | 21 | 95 | 0.62, 0.64, 0.62 | 548 |
+| | `baseline` (f1bdf2c) | 3,261, 3,337, 3,134 | 2,764 | 297 | 34 | 166 | 0.61, 0.62, 0.60 | 463 |
+
+The 3,900 renewals/s use 8.3 to 8.6 cores, so this is not the machine's capacity. Their median latency is 0.77 s, and 2 orders were missed in each run of either version. All nodes were ready within 3.3 s of their start.
+One run that began with a cold page cache, without hanging sites, cost 2,380 µs at a p99 of 5.3 s, and was ready as soon.
+
+### On 8 cores
+
+Both versions ran side by side on those populations, once, for 248 s. Each had `--server-cpus` on 8 cores and its generator on 8 more, with `--hang-fraction 0 --order-timeout 10s`.
+**Neither sustained its offered rate**, so the rates at which 99% finish within 10 s are lower, and are not known.
+
+| Commit | Offered/s | Delivered/s | Within 10 s | CPU per certificate, µs | Peak MiB of a node |
+|---|---|---|---|---|---|
+| e9c22841 | 3,400 | 2,901 | **88.0%** | 2,631 | 1,090 |
+| 72de1a0 | 2,000 | 1,522 | **79.6%** | 5,095 | 984 |
