@@ -45,8 +45,9 @@ type frontendModel struct {
 	isRetrying      bool
 	// orderTimeout is modelOrderTimeout if it is 0.
 	orderTimeout time.Duration
-	// Calls wait for the end of an outage. During cpuShortage other work takes half of the CPU time.
+	// Calls wait for the end of an outage. During cpuShortage the CPU time is divided by cpuShortageDivisor, or by 2 if that is 0.
 	shardOutage, sequencerOutage, cpuShortage interval
+	cpuShortageDivisor                        int
 	// pollPeriod spreads the downloads after sequencerOutage, as a frontend's Retry-After does.
 	pollPeriod time.Duration
 	// measured selects the arrivals and deliveries that count.
@@ -120,7 +121,7 @@ func hashWithoutSeed(number uint64, data []byte) uint64 {
 func (m *frontendModel) runCPUs() {
 	available := testCPUCount * time.Millisecond
 	if m.cpuShortage.contains(m.elapsed) {
-		available /= 2
+		available /= time.Duration(cmp.Or(m.cpuShortageDivisor, 2))
 	}
 	for len(m.runQueue) > 0 {
 		job := m.runQueue[0]

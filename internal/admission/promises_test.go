@@ -162,6 +162,17 @@ func TestKnownIssueShortCPUShortageAtPeakLoadRaisesTheP99(t *testing.T) {
 	testutil.ExpectFailure(t, violation, `(\d+) of 96000 orders finished within 2 s, expected 99%`, testutil.Severity{Min: 78_000, Max: 86_000})
 }
 
+// Waiting requests occupy their connections, so clients open more, whose handshakes take the remaining CPU time.
+func TestKnownIssueHandshakesDisplaceOrdersInASevereCPUShortage(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.cpuShortage, model.cpuShortageDivisor = newFault(15*time.Second), 4
+	model.measured = interval{start: model.cpuShortage.start + 5*time.Second, end: model.cpuShortage.end}
+	model.run()
+	fractionOfRemainingCapacity := model.getDeliveredFraction() * float64(model.cpuShortageDivisor)
+	testutil.ExpectFailure(t, checkDeliveredFraction(fractionOfRemainingCapacity), undeliveredPattern, testutil.Severity{Min: 0.08, Max: 0.18})
+}
+
 // checkOrdersBesideGreedyNetworks offers 60% of the capacity to a machine that has become 1.5 times slower. As in the scenario
 // greedy-all, a fifth of the orders come from one address.
 func checkOrdersBesideGreedyNetworks(networkCount uint64) error {
