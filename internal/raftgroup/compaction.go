@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,6 +15,8 @@ import (
 const (
 	// A replica that is behind can keep the log at up to this multiple of RetainedLogBytes.
 	maxRetentionFactor = 32
+	// With less free disk space, the log is not kept beyond RetainedLogBytes. A replica that has halted on a full disk cannot compact its log.
+	minAvailableDiskBytes = 2 << 30
 	// A restart replays at most this many segments. Pebble alone flushes rarely if commands write
 	// little to the state database.
 	maxUnflushedSegments = 3
@@ -68,16 +71,23 @@ func (c *compactor) selectFirstSegment() *wal.Segment {
 		logBytes += segment.Size
 	}
 	s.replica.metrics.logBytes.Set(float64(logBytes))
+	isDiskSpaceLow := sync.OnceValue(c.isDiskSpaceLow)
 	for len(segments) > 1 {
 		logBytes -= segments[0].Size
 		lastIndex := segments[1].Previous.Index
 		if logBytes < limit || lastIndex > s.applied.Position.Index ||
-			logBytes < maxRetentionFactor*limit && c.isNeededByPeer(lastIndex) {
+			logBytes < maxRetentionFactor*limit && c.isNeededByPeer(lastIndex) && !isDiskSpaceLow() {
 			break
 		}
 		segments = segments[1:]
 	}
 	return segments[0]
+}
+
+// isDiskSpaceLow also returns true if the free space is unknown. It runs on the event loop, because statfs reads counters in memory.
+func (c *compactor) isDiskSpaceLow() bool {
+	usage, err := c.session.config.FS.GetDiskUsage(c.session.config.Directory)
+	return err != nil || usage.AvailBytes < minAvailableDiskBytes
 }
 
 // isNeededByPeer also counts a replica that has been down for less than Limits.PeerRetentionTime, because a snapshot of a large

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/raftgroup/storage"
 	"heliotrope.example/mtca/internal/raftgroup/wal"
@@ -308,6 +309,53 @@ func TestRestartedReplicaCatchesUpFromTheLog(t *testing.T) {
 		if count := len(member.replica.session.log.Segments); count > 6 {
 			t.Errorf("the log of %s still has %d segments, expected at most 6", member.Name, count)
 		}
+	}
+}
+
+// diskUsageFS returns usage and err from GetDiskUsage.
+type diskUsageFS struct {
+	vfs.FS
+	usage vfs.DiskUsage
+	err   error
+}
+
+func (f *diskUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return f.usage, f.err }
+
+func TestLogIsNotKeptForADeadReplicaWhileDiskSpaceIsLow(t *testing.T) {
+	for name, change := range map[string]func(*diskUsageFS){
+		"below the minimum":  func(f *diskUsageFS) { f.usage.AvailBytes-- },
+		"GetDiskUsage fails": func(f *diskUsageFS) { f.err = errors.New("injected statfs error") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t, 3)
+			disks := make(map[*testMember]*diskUsageFS)
+			for _, member := range g.members {
+				member.configure = func(config *Config) {
+					disks[member] = &diskUsageFS{FS: config.FS, usage: vfs.DiskUsage{AvailBytes: minAvailableDiskBytes, TotalBytes: 1 << 40}}
+					config.FS, config.Limits.PeerRetentionTime = disks[member], 0
+				}
+			}
+			g.startAll()
+			g.commit(300)
+			leader, followers := g.splitRoles()
+			followers[0].Kill()
+			g.commit(300)
+			g.Run(time.Second)
+			// The follower is first, because it would also compact its log in response to the leader's compaction.
+			for _, member := range []*testMember{followers[1], leader} {
+				if count := len(member.replica.session.log.Segments); count <= 6 {
+					t.Fatalf("with enough disk space, the log of %s has %d segments, expected more than 6", member.Name, count)
+				}
+				change(disks[member])
+				g.Run(time.Second)
+				if count := len(member.replica.session.log.Segments); count > 6 {
+					t.Fatalf("with low disk space, the log of %s has %d segments, expected at most 6", member.Name, count)
+				}
+			}
+			followers[0].Start()
+			g.checkConvergence()
+			followers[0].checkDownloadCount(t, 1)
+		})
 	}
 }
 

@@ -201,4 +201,7 @@ func (*mount) PathJoin(elements ...string) string { return path.Join(elements...
 func (*mount) PathDir(name string) string         { return path.Dir(name) }
 func (*mount) Unwrap() vfs.FS                     { return nil }
 
-func (*mount) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, vfs.ErrUnsupported }
+// GetDiskUsage always reports an empty disk of 1 TiB, because the size of Pebble's files is not deterministic.
+func (*mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+}

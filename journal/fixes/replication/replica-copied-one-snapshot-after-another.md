@@ -26,4 +26,4 @@ could not replay that.
 `TestLongDownloadOutlastsAShortOutageOfItsSource`. The earlier tests and the simulation set `PeerRetentionTime` to between 0.4 and 6.4 s, so that they still copy snapshots.
 
 **Cost.** While a replica is down, the others store up to 10 minutes of log: 2.8 GB on a sequencer replica in a storm, and nothing more than before at ordinary load. A start reads all
-of that log. The status in Raft's messages has one more field.
+of that log. The status in Raft's messages has one more field. At first this retention [could fill the disks](retained-log-filled-the-disks.md).
