@@ -111,6 +111,25 @@ func TestKnownIssueSuddenOverloadOfTheLogIsThrottledLate(t *testing.T) {
 	testutil.ExpectFailure(t, violation, `the backlog needed (\d+) s`, testutil.Severity{Min: 30, Max: 120})
 }
 
+func TestKnownIssueRepeatedStallsOfTheLogStartTheThrottle(t *testing.T) {
+	const rate = 100
+	m := logModel{fixedTime: 100 * time.Millisecond, capacity: 100 * rate}
+	m.run(time.Minute, rate)
+	rejectedCount := 0
+	for _, stall := range []time.Duration{7 * time.Second, 8 * time.Second, 9 * time.Second, 9 * time.Second} {
+		m.isStopped = true
+		during, _, _ := m.run(stall, rate)
+		m.isStopped = false
+		between, _, _ := m.run(50*time.Millisecond, rate) // One round ends.
+		rejectedCount += during + between
+	}
+	var violation error
+	if rejectedCount > 0 {
+		violation = fmt.Errorf("%d orders were rejected", rejectedCount)
+	}
+	testutil.ExpectFailure(t, violation, `(\d+) orders were rejected`, testutil.Severity{Min: 500, Max: 2000})
+}
+
 func TestOutageThrottlesNoOrder(t *testing.T) {
 	const rate = 1000
 	for _, maxRoundSize := range []uint64{1000, 0} {

@@ -9,4 +9,7 @@ Its own rejections kept it from ending. The model that it was designed with fina
 
 **Considered.** Removing the throttle, whose measured gain is small and which had already rejected orders in a failover. It stays, because without it a log that remains slow delivers nothing.
 
-**Test.** `TestThrottleEndsAlthoughMostOrdersAreNeverFinalized`.
+**Open.** The same tester showed that stalls of 7 to 9 s, with one certification between them, start the throttle far below the log's capacity. Each stall is a sample like a long round.
+The sequencer would have to say that it had lost its quorum.
+
+**Tests.** `TestThrottleEndsAlthoughMostOrdersAreNeverFinalized`, `TestKnownIssueRepeatedStallsOfTheLogStartTheThrottle`.
