@@ -208,11 +208,21 @@ func (a *archiver) advance() {
 				a.confirmHead()
 			})
 		}
+	} else if a.isCommitBlockedByReplay() {
+		a.yieldToArchive(a.head)
 	}
 	if a.ctx.Err() == nil {
 		a.advanceSnapshots()
 		a.releaseEntries()
 	}
+}
+
+// isCommitBlockedByReplay reports whether the followers may reject the leader's log because they have replayed a head that it is
+// missing. They still respond, so it never resigns. If a later leader had written that head, this one would have resigned by now.
+func (a *archiver) isCommitBlockedByReplay() bool {
+	s := a.session
+	return a.phase == phaseConfirming && a.callTicks > resignTicks+2 && s.getCommitIndex() < a.requiredIndex &&
+		!a.head.IsCorrupt && a.head.Generation >= a.record.Generation && s.relateEntry(a.head.Last) == relationMissing
 }
 
 // runArchiveCall runs call off the loop, and then done on it. The call ends with parent, or after timeout unless that is 0.
@@ -305,12 +315,27 @@ func (a *archiver) listHead() {
 	}, func() {
 		// The store responds, and may have another writer's head. Each head delays a suspension once.
 		// The log may have other entries than the archive beyond the applied one, and a copy that has served has appended twice.
-		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < min(a.firstIndex, s.applied.Position.Index+2)
+		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < min(a.firstIndex, a.findAppliedIndex()+2)
 		if !isInLog && !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
 			s.writerFence.waitTicks = comparisonTicks
 		}
+		// Earlier leaders have appended only entries before firstIndex, and this one has started no object after nextIndex.
+		if listed.Generation == a.record.Generation && listed.FirstIndex >= a.firstIndex && listed.FirstIndex > a.nextIndex {
+			s.writerFence.isFenced = true
+		}
 		a.phase, a.listedHead = phaseReading, listed
 	})
+}
+
+// findAppliedIndex returns the last entry that any replica is known to have applied. The leader's own index is old after a restart.
+func (a *archiver) findAppliedIndex() uint64 {
+	index := a.session.applied.Position.Index
+	for _, peer := range a.session.transport.links {
+		if peer.applied < a.firstIndex { // A higher index is of another history, or adds nothing to the leader's.
+			index = max(index, peer.applied)
+		}
+	}
+	return index
 }
 
 func (a *archiver) readHead() {

@@ -55,6 +55,9 @@ type replayer struct {
 	stallTime time.Duration
 	// isHeadOutdated means that a peer has reported a missing head since the last comparison began.
 	isHeadOutdated bool
+	// listedHead is that of the last comparison. isReadingNewHead means that it is beyond the log, and that its first reads are in progress.
+	listedHead       walarchive.Head
+	isReadingNewHead bool
 }
 
 type replayRun struct {
@@ -137,6 +140,7 @@ func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
 	if isReadError(s.archiveHealth.lastError) && s.restart.overridden && p.isLocating {
 		return false // The override may replay more of the objects before the head.
 	}
+	hasTimedOut = hasTimedOut && !p.isReadingNewHead // However slowly those reads fail, the replica must first remember the head.
 	// Only the archive can tell a new group from one that has lost every disk.
 	return p.result != nil || hasTimedOut && (summary.hasEntries || s.restart.overridden)
 }
@@ -198,15 +202,9 @@ func (p *replayer) compareWithArchive() {
 		return
 	}
 	p.isLocating, p.isHeadOutdated = true, false
-	var head, intact walarchive.Head
 	startTime, hasLeader := s.config.Loop.Monotonic(), s.leaderID != raft.None && !p.isRollback
-	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) (err error) {
-		if head, err = s.config.Archive.FindHead(ctx); head.Generation != 0 && (err != nil || head.IsCorrupt) && !hasLeader {
-			intact = findIntactHead(ctx, s.config.Archive, head)
-		}
-		return err
-	}, func(err error) {
-		p.isLocating, p.waitTicks = false, archiveRetryTicks
+	p.locateHead(!hasLeader, func(head, intact walarchive.Head, err error) {
+		p.isLocating, p.isReadingNewHead, p.waitTicks = false, false, archiveRetryTicks
 		isJoining := s.restart.hasMinimumPosition && s.node == nil
 		mayReplay := !isJoining && !s.downloads.isBusy() && (s.leaderID == raft.None || p.isRollback)
 		if err != nil {
@@ -231,6 +229,38 @@ func (p *replayer) compareWithArchive() {
 			p.startReplay(head)
 		}
 	})
+}
+
+// locateHead passes the result of Archive.FindHead to done. If that head is corrupt or unreadable and needsIntact is set, intact is the
+// result of findIntactHead. That is a separate call, because a head whose read hangs uses up the timeout of the first.
+func (p *replayer) locateHead(needsIntact bool, done func(head, intact walarchive.Head, err error)) {
+	s := p.session
+	var head, intact walarchive.Head
+	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) error {
+		listed, err := s.config.Archive.ListHead(ctx)
+		if err == nil {
+			s.post(func() { p.observeListedHead(listed) })
+			head, err = s.config.Archive.FindHeadFrom(ctx, listed)
+		}
+		return err
+	}, func(err error) {
+		if !needsIntact || head.Generation == 0 || err == nil && !head.IsCorrupt {
+			done(head, intact, err)
+			return
+		}
+		s.runArchiveCall(s.ctx, 0, func(ctx context.Context) error { // Each of its few requests has a timeout.
+			intact = findIntactHead(ctx, s.config.Archive, head)
+			return nil
+		}, func(error) { done(head, intact, err) })
+	})
+}
+
+// observeListedHead precedes the reads of a comparison.
+func (p *replayer) observeListedHead(listed walarchive.Head) {
+	lastIndex := p.session.log.GetLast().Index
+	record, _ := p.session.projectArchiveRecord(lastIndex)
+	isBeyondLog := cmp.Or(cmp.Compare(listed.Generation, record.Generation), cmp.Compare(listed.FirstIndex, lastIndex)) > 0
+	p.listedHead, p.isReadingNewHead = listed, isBeyondLog && !listed.HasSameName(p.listedHead)
 }
 
 // findIntactHead returns the newest entry of head's generation that an intact object authenticates, or the zero Head.

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -224,4 +225,179 @@ func TestUnreadableSeeds(t *testing.T) {
 			m.checkArchiveHasEverything()
 		})
 	}
+}
+
+func TestRestartedLeaderServesDuringAReadOutage(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.Run(time.Second)
+	g.archive.IsUnreadable = func(string) bool { return true }
+	leader := g.findLeader()
+	leader.restartWithDisk(leader.Disk.Clone())
+	startTime := g.Elapsed()
+	g.waitUntil(5*time.Second, "the restarted replica has joined", func() bool { return leader.replica.session != nil && leader.replica.session.node != nil })
+	s := leader.replica.session
+	s.post(s.election.campaign)
+	if g.commit(1); g.findLeader() != leader || g.Elapsed()-startTime > 4*time.Second {
+		t.Errorf("the command took %v of virtual time with the leader %s, expected at most 4s with %s", g.Elapsed()-startTime, g.findLeader().Name, leader.Name)
+	}
+}
+
+func TestOldDisksWaitForReadsThatFailSlowly(t *testing.T) {
+	for _, latency := range []time.Duration{1500 * time.Millisecond, archiveCallTimeout} {
+		for _, changesGeneration := range []bool{false, true} {
+			t.Run(fmt.Sprintf("latency=%v, later generation=%t", latency, changesGeneration), func(t *testing.T) {
+				g, disks := startGroupWithLaterCommands(t, changesGeneration)
+				g.archive.IsUnreadable, g.archive.UnreadableLatency = func(name string) bool { return strings.Contains(name, "/log/") }, latency
+				g.restoreDisks(disks...)
+				g.checkNoLeaderOrAdvice(2 * time.Minute)
+				g.archive.IsUnreadable = nil
+				g.Run(5 * latency)
+				g.checkConvergence()
+			})
+		}
+	}
+}
+
+// hangHeadReads makes each read of the current head use up the timeout of its call.
+func (g *testGroup) hangHeadReads() {
+	headName := g.listObjectNames("/log/")[0]
+	g.archive.IsUnreadable, g.archive.UnreadableLatency = func(name string) bool { return name == headName }, archiveCallTimeout
+	// The requests of a simulated call share one virtual time. Those after the head's find their context canceled.
+	hangTimes := map[string]time.Duration{}
+	g.archive.InterceptRead = func(from, name string) error {
+		member := g.members[slices.IndexFunc(g.members, func(member *testMember) bool { return member.Name == from })]
+		if s := member.replica.session; s != nil && s.replay.run != nil {
+			return nil // The calls of a replay have no timeout.
+		}
+		if name == headName {
+			hangTimes[from] = g.Elapsed()
+		} else if hangTimes[from] == g.Elapsed() {
+			return context.Canceled
+		}
+		return nil
+	}
+}
+
+func TestOverrideGivesUpOnlyAHeadWhoseReadHangs(t *testing.T) {
+	g, _ := startGroupWithLaterCommands(t, false)
+	g.hangHeadReads()
+	g.restoreDisks()
+	g.checkNoLeaderOrAdvice(30 * time.Second)
+	g.members[0].replica.OverrideRestartRule()
+	g.acknowledged = g.acknowledged[:14]
+	g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
+	g.checkConvergence()
+}
+
+func TestSuccessorOfAFencedLeaderWaitsForAHeadBeyondItsLog(t *testing.T) {
+	g := startOvertakenGroup(t)
+	g.archive.IsUnreadable = func(string) bool { return true }
+	g.Run(time.Second)
+	leader := g.findLeader()
+	leader.Kill()
+	if g.RunUntil(time.Minute, func() bool { return g.findLeader() != nil && g.findLeader().replica.IsArchiveSuspended() }) {
+		t.Fatal("the successor has suspended the archive of the copy")
+	}
+	g.archive.IsUnreadable = nil
+	leader.Start()
+	g.checkConvergence()
+}
+
+func TestOwnUnreadableHeadDoesNotFenceTheLeader(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.archive.IsUnreadable = func(string) bool { return true }
+	g.archive.InterceptCreate = func(_, _ string, deliver func()) bool { deliver(); return true }
+	outcome := g.propose(g.findLeader(), "appended without a response")
+	g.waitUntil(20*time.Second, "the command is applied", func() bool { return *outcome == nil })
+	g.archive.IsUnreadable, g.archive.InterceptCreate = nil, nil
+	g.checkArchiveHasEverything()
+}
+
+func TestKnownIssueSuccessorWithALongerLogServesBesideAnUnreadableHead(t *testing.T) {
+	for _, test := range []struct {
+		name, substring string
+		seconds         testutil.Severity
+	}{
+		{"all objects", "/", testutil.Severity{Min: 15, Max: 18}},
+		{"log", "/log/", testutil.Severity{Min: 8, Max: 12}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			g := startOvertakenGroup(t)
+			g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, test.substring) }
+			leader := g.findLeader()
+			for index := range 3 {
+				g.propose(leader, fmt.Sprint("fenced ", index))
+				g.Run(50 * time.Millisecond)
+			}
+			leader.Kill()
+			startTime := g.Elapsed()
+			var violation error
+			if g.RunUntil(time.Minute, func() bool { return g.findLeader() != nil && slices.Contains(g.findLeader().list.commands, "fenced 0") }) {
+				violation = fmt.Errorf("the group forks after %.0f s", (g.Elapsed() - startTime).Seconds())
+			}
+			testutil.ExpectFailure(t, violation, `the group forks after (\d+) s`, test.seconds)
+		})
+	}
+}
+
+// checkRestoreOnEmptyDisks ends the read faults, erases all disks, and returns an error if acknowledged commands are lost.
+func (g *testGroup) checkRestoreOnEmptyDisks() error {
+	g.restoreDisks()
+	g.archive.IsUnreadable, g.archive.InterceptRead, g.archive.UnreadableLatency = nil, nil, 0
+	if !g.RunUntil(time.Minute, func() bool { return g.findLeader() != nil }) {
+		g.overrideOnAdvice("")
+		g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
+	}
+	if lostCount := len(g.acknowledged) - len(g.findLeader().list.commands); lostCount > 0 {
+		return fmt.Errorf("the restore loses %d acknowledged commands", lostCount)
+	}
+	return nil
+}
+
+func (g *testGroup) commitEverySecond(commandCount int) {
+	for range commandCount {
+		g.commit(1)
+		g.Run(time.Second)
+	}
+}
+
+func TestKnownIssueFailoverInAReadOutageSuspendsTheArchive(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, "/log/") }
+	leader := g.findLeader()
+	leader.restartWithDisk(leader.Disk.Clone())
+	g.commitEverySecond(30)
+	testutil.ExpectFailure(t, g.checkRestoreOnEmptyDisks(), `the restore loses (\d+) acknowledged commands`, testutil.Severity{Min: 1, Max: 30})
+}
+
+func TestKnownIssueFalseNotFoundStartsAGeneration(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	generation, startTime := g.findLeader().replica.Status().Archive.Generation, g.Elapsed()
+	g.archive.InterceptRead = func(_, name string) error {
+		if strings.Contains(name, "/blob/") && !strings.HasSuffix(name, "/") {
+			return walarchive.ErrNotFound
+		}
+		return nil
+	}
+	var violation error
+	if g.RunUntil(time.Minute, func() bool { return g.findLeader().replica.Status().Archive.Generation > generation }) {
+		violation = fmt.Errorf("the leader gives up an intact generation after %.0f s", (g.Elapsed() - startTime).Seconds())
+	}
+	testutil.ExpectFailure(t, violation, `the leader gives up an intact generation after (\d+) s`, testutil.Severity{Min: 0, Max: 7})
+}
+
+func TestKnownIssueHangingHeadKeepsTheArchiveSuspended(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.hangHeadReads()
+	g.restoreDisks(g.cloneDisks()...)
+	var violation error
+	if !g.RunUntil(5*time.Minute, func() bool { return g.findLeader() != nil && g.findLeader().replica.Status().Archive.IsComplete }) {
+		violation = fmt.Errorf("the archive stays incomplete, and suspended=%t", g.findLeader().replica.IsArchiveSuspended())
+	}
+	testutil.ExpectFailure(t, violation, "the archive stays incomplete, and suspended=true")
 }

@@ -46,16 +46,24 @@ func (h Head) HasSameName(other Head) bool {
 
 // FindHead returns the head. It returns ErrForeign for the archive of another CA or key. With a ReadError, it returns the result of ListHead.
 func (a *Archive) FindHead(ctx context.Context) (Head, error) {
+	listed, err := a.ListHead(ctx)
+	if err != nil {
+		return Head{}, err
+	}
+	return a.FindHeadFrom(ctx, listed)
+}
+
+// FindHeadFrom is FindHead for a caller that has the result of ListHead.
+func (a *Archive) FindHeadFrom(ctx context.Context, listed Head) (Head, error) {
 	for {
-		listed, err := a.ListHead(ctx)
-		if err != nil {
-			return Head{}, err
-		}
 		head, err := a.ReadHead(ctx, listed)
 		if _, isReadError := errors.AsType[*ReadError](err); isReadError {
 			return listed, err
 		} else if !errors.Is(err, ErrHeadChanged) {
 			return head, err
+		}
+		if listed, err = a.ListHead(ctx); err != nil {
+			return Head{}, err
 		}
 	}
 }

@@ -25,6 +25,8 @@ type ArchiveServer struct {
 	Latency, WriteLatency time.Duration
 	// IsUnreadable, unless it is nil, selects the objects that cannot be read.
 	IsUnreadable func(name string) bool
+	// UnreadableLatency is added to the duration of a read of such an object.
+	UnreadableLatency time.Duration
 	// InterceptCreate, unless it is nil, sees each create. If it returns true, the caller gets an error, and the object
 	// arrives only when deliver is called.
 	InterceptCreate func(from, name string, deliver func()) bool
@@ -123,6 +125,7 @@ func (c archiveClient) Get(ctx context.Context, name string) ([]byte, error) {
 		return nil, err
 	}
 	if c.server.IsUnreadable != nil && c.server.IsUnreadable(name) {
+		c.process.workDuration += c.server.UnreadableLatency
 		return nil, errors.New("the archive cannot read the object")
 	}
 	return c.server.Store.Get(ctx, name)

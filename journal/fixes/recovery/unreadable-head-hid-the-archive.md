@@ -17,3 +17,23 @@ That case now equals an archive that is unreachable at the start.
 **Cost.** Old disks wait while their archive fails reads, where they used to serve after 5 s. Current disks do not.
 
 **Tests.** `TestOldDisksWaitForAHeadThatIsOnlyListed`, `TestOldDisksRememberALaterGenerationWithACorruptHead`, `TestOverrideGivesUpOnlyAnUnreadableHead`, `TestOverrideReplaysASuspendedArchiveUpToItsUnreadableHead`.
+
+## Reads that fail slowly
+
+**Found by** an independent test of the fixes (model-labelled), on MinIO behind a proxy. The simulation's reads had failed at once.
+
+1. If each read failed after 1.5 s, old disks served after 6 s, without 10 of 10 accounts. The 5 s of a start ended before the replica had remembered the head.
+2. If the head's read hung, `recover` on empty disks lost 20 of 20 accounts instead of 1. That read used up the timeout of the search for an intact object.
+
+**Fix.** The search is a call of its own, and the replica learns of the listing before the read. A start does not time out during the first reads of a listed head beyond the log.
+
+**Rejected.** Remembering the name before any read. That misses a later generation, and the name would keep the authenticated head of a single entry from being recorded.
+
+**Failed attempt.** With the listing as a third call, the simulation drew other random delays, and two tests of a slow archive failed. They depend on the moment of the disk loss: one then lost no command, and one 272 instead of
+at most 161. In the latter, appends of 8 s fall behind the compaction of the test's short log, so the leader keeps starting generations, with or without this fix. The bound of two appends does not hold in that state.
+
+**Cost.** If all reads hang, a replica that is behind the listing waits for up to six requests of 10 s.
+
+**What remains.** A leader diagnoses an unreadable head within the call that has read it, so a head whose read hangs is never replaced, and the archive stays suspended.
+
+**Tests.** `TestOldDisksWaitForReadsThatFailSlowly`, `TestOverrideGivesUpOnlyAHeadWhoseReadHangs`, `TestKnownIssueHangingHeadKeepsTheArchiveSuspended`.

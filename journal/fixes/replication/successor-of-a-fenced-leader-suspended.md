@@ -6,6 +6,23 @@
 
 **Fix.** The name must start at or before the first unapplied entry. A copy that has served has appended at least twice.
 
-**Cost.** A failover under load, while reads fail, can wait 15 s if the successor is two appends behind. **What remains:** if the copy's head stays unreadable for 8 s beside readable objects, the leader takes it for its own.
+**Cost.** A failover under load, while reads fail, can wait 15 s if the successor is two appends behind.
 
 **Test.** `TestSuccessorOfAFencedLeaderWaitsForAnUnreadableHead`.
+
+## The wait ended, and it delayed the wrong leader
+
+**Found by** an independent test of the fixes (model-labelled), on MinIO behind a proxy that failed reads. The test above had stopped after 7 s.
+
+1. After the 15 s the successor suspended the archive, and forked the shard. A leader is now fenced without a timeout if the listed head has its generation, and starts both at or after the term's first entry and after the leader's
+   own last append. No earlier leader of its history can have written that object, so a readable one would fence it too. A comparison, an override or another leader's release ends the fence, as any other.
+2. A regression: a leader that restarted and won again had an old applied index, so an idle shard was down for 16 s instead of 2.7 s. It now uses the highest applied index that its peers have sent. Three restarts took 2.1 to 2.7 s.
+3. The test of the first fix found a deadlock after the outage. Two replicas had replayed the copy's entries, and the third won the election with its later term. It had to commit an entry before it compared the head, but both followers
+   rejected its log, and it never resigned because they responded. A leader that is missing an intact head now replays after 1.2 s without that commit. A deposed leader has resigned by then.
+
+**Rejected.** Comparing the name with the log's last index, which grows with the new leader's own proposals. Using the reports' released index, which also counts uncommitted suspensions.
+
+**What remains.** If the group's log reaches the index of the copy's head, the name proves nothing. The successor takes that head for its own after 8 s beside readable objects, and suspends the archive after 15 s otherwise.
+A fence that the group commits would close that, and needs a new kind of entry.
+
+**Tests.** `TestSuccessorOfAFencedLeaderWaitsForAHeadBeyondItsLog` (1 and 3), `TestOwnUnreadableHeadDoesNotFenceTheLeader`, `TestRestartedLeaderServesDuringAReadOutage`, `TestKnownIssueSuccessorWithALongerLogServesBesideAnUnreadableHead`.
