@@ -53,7 +53,7 @@ A request that waits has a stack of 14 KB on average, and the collector lets the
 after each collection: to 1,792 MiB, or to 1.25 times its used memory if that is more. A fixed limit would make the collector run continuously in a frontend that has more descriptors and really needs more.
 
 This machine cannot fill 2 GiB, so a build with a target of 640 MiB ran at 5 times its capacity, alternating with the unchanged one. It peaked at 622, 640 and 643 MiB, against 850, 782 and 831. The machine was too busy to compare their rates.
-The heap's first 2 GiB, instead of 1, are now on huge pages; that was not measured.
+Putting the heap's first 2 GiB on huge pages, instead of 1, was never measured, and [was undone](fixes/overload/huge-pages-exceeded-a-data-limit.md).
 
 ## Overload at 5 times the capacity
 

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	maxAdvisedBytes = 2 << 30
+	maxAdvisedBytes = 1 << 30
 	// The kernel rejects a mapping that exceeds the memory, and the runtime then ends the process.
 	memoryDivisor = 4
 )
 
-// AdviseHeap asks the kernel to back the heap's first 2 GiB with huge pages, whenever the heap
+// AdviseHeap asks the kernel to back the heap's first gibibyte with huge pages, whenever the heap
 // grows into it. It has no effect on a system that uses huge pages always or never.
 //
 // The runtime does not expose the addresses of its heap. But it keeps the mapping of a freed object,
