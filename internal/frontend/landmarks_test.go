@@ -3,6 +3,7 @@ package frontend
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -51,7 +52,7 @@ func TestLandmarkDownloadYieldsToWaitingOrders(t *testing.T) {
 type landmarkFixture struct {
 	*testAccount
 	locator                 certificates.Locator
-	isReady                 atomic.Bool
+	isReady, isOrderInvalid atomic.Bool
 	readerCalls, shardCalls atomic.Int64
 	expected                string
 	releaseOrders           chan struct{}
@@ -77,7 +78,9 @@ func newLandmarkFixture(t *testing.T) *landmarkFixture {
 		return reply
 	})
 	respondWith(mux, shardapi.GetOrder, func(*shardapi.OrderRequest) shardapi.OrderReply {
-		f.shardCalls.Add(1)
+		if f.shardCalls.Add(1); f.isOrderInvalid.Load() {
+			return shardapi.OrderReply{State: &shardapi.OrderState{Order: shardapi.Order{ID: f.locator.Order}}}
+		}
 		return shardapi.OrderReply{State: &shardapi.OrderState{Order: shardapi.Order{ID: f.locator.Order}, Serial: f.locator.Serial}, Issuance: issuance}
 	})
 	shardapi.CreateOrder.Handle(mux, func(_ *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
@@ -148,6 +151,22 @@ func TestLocatorSavesTheCallsOfALandmarkDownload(t *testing.T) {
 		if response := f.post(t, path, ""); response.Status != http.StatusForbidden {
 			t.Errorf("the URL of another account has status %d before the landmark, expected 403", response.Status)
 		}
+	})
+}
+
+func TestKnownIssueComputedLocatorDownloadsTheEntryOfAnInvalidOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		f := newLandmarkFixture(t)
+		f.isReady.Store(true)
+		f.isOrderInvalid.Store(true)
+		owner, _ := f.frontend.urls.parseAccount(f.account.URL)
+		path := pathLandmark + "/" + f.locator.Order.String()
+		var violation error
+		if without, with := f.post(t, path, "").Status, f.post(t, path+"/"+f.locator.Format(owner), "").Status; with != without {
+			violation = fmt.Errorf("the status is %d with the locator, and %d without it", with, without)
+		}
+		testutil.ExpectFailure(t, violation, "the status is 200 with the locator, and 404 without it")
 	})
 }
 

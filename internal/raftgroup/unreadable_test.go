@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/walarchive"
 )
@@ -400,4 +401,23 @@ func TestKnownIssueHangingHeadKeepsTheArchiveSuspended(t *testing.T) {
 		violation = fmt.Errorf("the archive stays incomplete, and suspended=%t", g.findLeader().replica.IsArchiveSuspended())
 	}
 	testutil.ExpectFailure(t, violation, "the archive stays incomplete, and suspended=true")
+}
+
+func TestKnownIssueHangingReadsDelayAStart(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	leader := g.findLeader()
+	g.members[slices.IndexFunc(g.members, func(member *testMember) bool { return member != leader })].Kill()
+	g.commit(5)
+	g.archive.IsUnreadable, g.archive.UnreadableLatency = func(string) bool { return true }, archiveCallTimeout
+	disks := g.cloneDisks()
+	disks[slices.Index(g.members, leader)] = simenv.NewDisk()
+	g.restoreDisks(disks...)
+	startTime := g.Elapsed()
+	g.waitUntil(5*time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
+	var violation error
+	if duration := g.Elapsed() - startTime; duration > 10*time.Second {
+		violation = fmt.Errorf("the group has a leader after %.0f s", duration.Seconds())
+	}
+	testutil.ExpectFailure(t, violation, `the group has a leader after (\d+) s`, testutil.Severity{Min: 50, Max: 90})
 }

@@ -28,7 +28,7 @@ const (
 var ErrLocatorMismatch = errors.New("the locator does not match the order")
 
 // Locator is the part of a landmark-relative certificate's URL that saves the read of its order (journal/landmark-downloads.md).
-// A client can forge it, and then learns only whether a landmark covers a serial number, which is public.
+// A client can forge it. It then learns whether a landmark covers a serial number, and obtains its own logged entries. Both are public.
 type Locator struct {
 	Order    shardapi.OrderID
 	Serial   mtc.Serial

@@ -37,3 +37,6 @@ at most 161. In the latter, appends of 8 s fall behind the compaction of the tes
 **What remains.** A leader diagnoses an unreadable head within the call that has read it, so a head whose read hangs is never replaced, and the archive stays suspended.
 
 **Tests.** `TestOldDisksWaitForReadsThatFailSlowly`, `TestOverrideGivesUpOnlyAHeadWhoseReadHangs`, `TestKnownIssueHangingHeadKeepsTheArchiveSuspended`.
+
+**Open, and caused by the wait for the first reads.** In a later independent test (model-labelled), all reads hung and a group with one lagging and one empty replica was down for 62 s instead of 7. `recover` gave up after its 20 s,
+and its override took effect 10 to 20 s later. One shared timeout for the search of an intact object should shorten that. The wait stays, because without it old disks serve. `TestKnownIssueHangingReadsDelayAStart` shows the delay.
