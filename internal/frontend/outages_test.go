@@ -405,38 +405,43 @@ func (s stalledCreations) Send(method uint16, request []byte, timeout time.Durat
 	}()
 }
 
+// An admitted order has a deadline in real time, so the stall whose orders must be stored contains no further issuance.
 func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 	const orderCount = 200
 	node := startLoneNode(t, 2, func(*quota.Limits) {})
-	owner, slowShard := node.registerAccount(generateKey()), stalledCreations{node.shards[1], make(chan struct{})}
-	node.setSecondShard(slowShard)
-	results := make(chan error, orderCount)
-	var requests sync.WaitGroup
-	for index := range orderCount {
-		request := newOrderRequest(node.findName(fmt.Sprint("slow", index), 1))
-		requests.Go(func() { results <- node.postOrder(owner, request) })
-	}
-	select {
-	case err := <-results:
-		if problem, _ := errors.AsType[*acme.Problem](err); problem == nil || problem.Status != http.StatusServiceUnavailable || !strings.Contains(problem.Detail, "shard") {
-			t.Errorf("the first result is %v, expected status 503 for an overloaded shard", err)
+	owner := node.registerAccount(generateKey())
+	stallShard := func(prefix string, runDuringStall func()) (storedCount int) {
+		slowShard := stalledCreations{node.shards[1], make(chan struct{})}
+		node.setSecondShard(slowShard)
+		results := make(chan error, orderCount)
+		var requests sync.WaitGroup
+		for index := range orderCount {
+			request := newOrderRequest(node.findName(fmt.Sprint(prefix, index), 1))
+			requests.Go(func() { results <- node.postOrder(owner, request) })
 		}
-	case <-time.After(time.Minute):
-		t.Errorf("all %d orders were sent to a shard that completes none", orderCount)
-	}
-	node.obtain(owner, node.findName("fast", 0))
-	close(slowShard.released)
-	requests.Wait()
-	close(results)
-	storedCount := 0
-	for err := range results {
-		if err == nil {
-			storedCount++
+		select {
+		case err := <-results:
+			if problem, _ := errors.AsType[*acme.Problem](err); problem == nil || problem.Status != http.StatusServiceUnavailable || !strings.Contains(problem.Detail, "shard") {
+				t.Errorf("the first result is %v, expected status 503 for an overloaded shard", err)
+			}
+		case <-time.After(time.Minute):
+			t.Errorf("all %d orders were sent to a shard that completes none", orderCount)
 		}
+		runDuringStall()
+		close(slowShard.released)
+		requests.Wait()
+		close(results)
+		for err := range results {
+			if err == nil {
+				storedCount++
+			}
+		}
+		return storedCount
 	}
-	if storedCount == 0 {
+	if stallShard("first", func() {}) == 0 {
 		t.Error("none of the admitted orders was stored after the shard had resumed")
 	}
+	stallShard("second", func() { node.obtain(owner, node.findName("fast", 0)) })
 	node.obtain(owner, node.findName("later", 1))
 }
 
