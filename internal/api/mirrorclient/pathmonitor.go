@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -24,12 +25,14 @@ var errPathRecovered = errors.New("aborted, because the request stalled in a net
 //
 // TCP doubles its retransmission timeout at both ends, so a connection resumes up to the outage's duration after its end. A short
 // timeout for requests would also abort those to a server that is merely slow. Connection attempts tell the two apart, because
-// the server's kernel acknowledges them (journal/fixes/mirrors/mirror-path-outage.md).
+// the server's kernel acknowledges them (journal/fixes/mirrors/mirror-path-outage.md). A full link drops or delays them too, so an
+// outage also requires that no connection has received a segment during the attempt.
 type pathMonitor struct {
-	mutex      sync.Mutex
-	address    string // the remote address of the last connection, or empty
-	requests   map[*monitoredRequest]bool
-	isChecking bool
+	mutex       sync.Mutex
+	address     string     // the remote address of the last connection, or empty
+	connections []net.Conn // may include closed ones
+	requests    map[*monitoredRequest]bool
+	isChecking  bool
 }
 
 // monitoredRequest is a request in progress. progressTime belongs to pathMonitor.mutex.
@@ -43,6 +46,20 @@ func (m *pathMonitor) recordConnection(connection net.Conn) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.address = connection.RemoteAddr().String()
+	m.connections = append(slices.DeleteFunc(m.connections, func(earlier net.Conn) bool {
+		_, err := readReceiveIdleTime(earlier)
+		return err != nil
+	}), connection)
+}
+
+// hasReceivedWithin reports whether an open connection has received data or an acknowledgment within the last duration.
+func (m *pathMonitor) hasReceivedWithin(duration time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.ContainsFunc(m.connections, func(connection net.Conn) bool {
+		idleTime, err := readReceiveIdleTime(connection)
+		return err == nil && idleTime < duration
+	})
 }
 
 func (m *pathMonitor) addRequest(abort context.CancelCauseFunc) *monitoredRequest {
@@ -90,9 +107,12 @@ func (m *pathMonitor) runChecks() {
 	m.isChecking = true
 	for len(m.listStalledRequests()) > 0 {
 		m.mutex.Unlock()
-		if m.isReachable() {
+		switch {
+		case m.isReachable():
 			time.Sleep(checkInterval)
-		} else {
+		case m.hasReceivedWithin(checkTimeout):
+			time.Sleep(recheckInterval)
+		default:
 			m.abortAfterOutage()
 		}
 		m.mutex.Lock()

@@ -76,3 +76,24 @@ func TestRequestToASlowServerIsNotAborted(t *testing.T) {
 	transport := startServer(t, func(http.ResponseWriter, *http.Request) { time.Sleep(4 * time.Second) })
 	testutil.Must(send(transport, &mirrorclient.Request{Timeout: time.Minute}))
 }
+
+// The link drops the connection attempts for 3 s, while the response arrives slowly.
+func TestRequestOnAFullLinkIsNotAborted(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		for _, isLost := range []bool{true, true, true, false} {
+			if err := setPacketLoss(server.Listener, isLost); err != nil {
+				t.Error(err)
+			}
+			for range 100 {
+				_, _ = response.Write([]byte{'a'})
+				response.(http.Flusher).Flush()
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	})
+	server.Start()
+	defer server.Close()
+	testutil.Must(send(mirrorclient.NewHTTPTransport(server.URL), &mirrorclient.Request{Timeout: time.Minute}))
+}
