@@ -26,6 +26,9 @@ type EventIndex struct {
 	Sets           SetIndex
 	// rangePositions is parallel to RevokedRanges.
 	rangePositions []sequencerapi.EventPosition
+	// RepeatedRanges contains the events of those RevokedRanges that have an OriginalTime.
+	RepeatedRanges  []sequencerapi.Event
+	hasRepeatedSets bool
 }
 
 // Add adds an event that is later than all others.
@@ -42,10 +45,14 @@ func (x *EventIndex) Add(event *sequencerapi.Event) {
 	case event.RevokedRange != nil:
 		x.RevokedRanges = append(x.RevokedRanges, *event.RevokedRange)
 		x.rangePositions = append(x.rangePositions, event.Position)
+		if event.OriginalTime != 0 {
+			x.RepeatedRanges = append(x.RepeatedRanges, *event)
+		}
 	case event.RenewalWindow != nil:
 		x.addRenewalWindow(event.RenewalWindow)
 	case event.GetBlock() != nil:
 		x.Sets.add(event)
+		x.hasRepeatedSets = x.hasRepeatedSets || event.OriginalTime != 0
 	}
 }
 
@@ -154,12 +161,75 @@ func (x *EventIndex) AppendRevoked(revoked []mtc.Serial, serials mtc.SerialRange
 	return revoked
 }
 
-// GetRevocationTime returns when a certificate was first revoked, given the Unix time of its revocation, singly or by a set.
-func (x *EventIndex) GetRevocationTime(serial mtc.Serial, revokedAt int64) int64 {
+// FindFirstRevocation returns the Unix time and the CRLReason of a certificate's first revocation. The arguments are the result
+// of ResolveRevocation, or the RevokedAt and GetRevocationReason of its first set, or else math.MaxInt64 and 0.
+func (x *EventIndex) FindFirstRevocation(serial mtc.Serial, revokedAt int64, reason int) (int64, int) {
+	return x.PreferRepeatedRevocation(serial, x.limitRevocationTime(serial, revokedAt), reason)
+}
+
+func (x *EventIndex) limitRevocationTime(serial mtc.Serial, revokedAt int64) int64 {
 	if revoked := x.FindRevokedRange(serial); revoked != nil {
 		return min(revoked.RevokedAt, revokedAt)
 	}
 	return revokedAt
+}
+
+// PreferRepeatedRevocation returns the time and reason of a repeated range or set that has revoked serial before revokedAt, or else its arguments.
+func (x *EventIndex) PreferRepeatedRevocation(serial mtc.Serial, revokedAt int64, reason int) (int64, int) {
+	return selectEarlierRevocation(x.findRepeatedRevocation(serial, nil), revokedAt, reason)
+}
+
+// findRepeatedRevocation returns the earliest among single, which may be nil, and the repeated ranges and sets that contain serial.
+func (x *EventIndex) findRepeatedRevocation(serial mtc.Serial, single *sequencerapi.Event) *sequencerapi.Event {
+	first := single
+	consider := func(event *sequencerapi.Event) {
+		if first == nil || cmp.Or(cmp.Compare(event.OriginalTime, first.OriginalTime), cmp.Compare(event.Position, first.Position)) < 0 {
+			first = event
+		}
+	}
+	for i := range x.RepeatedRanges {
+		if event := &x.RepeatedRanges[i]; event.RevokedRange.Start <= serial && serial < event.RevokedRange.End {
+			consider(event)
+		}
+	}
+	if x.hasRepeatedSets {
+		events := x.Sets.eventsByStart[sequencerapi.GetBlockStart(serial)]
+		for i := range events {
+			if event := &events[i]; event.OriginalTime != 0 && event.RevokedSet != nil && event.RevokedSet.Serials.Contains(serial) {
+				consider(event)
+			}
+		}
+	}
+	return first
+}
+
+// selectEarlierRevocation returns the time and reason of repeated if that precedes revokedAt. Nothing replaces keyCompromise.
+func selectEarlierRevocation(repeated *sequencerapi.Event, revokedAt int64, reason int) (int64, int) {
+	switch {
+	case repeated == nil || repeated.OriginalTime >= revokedAt:
+		return revokedAt, reason
+	case reason == sequencerapi.ReasonKeyCompromise:
+		return repeated.OriginalTime, reason
+	case repeated.Revocation != nil:
+		return repeated.OriginalTime, repeated.Revocation.Reason
+	case repeated.RevokedSet != nil:
+		return repeated.OriginalTime, repeated.RevokedSet.Reason
+	}
+	return repeated.OriginalTime, 0
+}
+
+// FindEarliestSet returns the time and reason of the first of the revoked sets that contain serial.
+func (x *EventIndex) FindEarliestSet(serial mtc.Serial) (revokedAt int64, reason int, found bool) {
+	for _, event := range x.Sets.eventsByStart[sequencerapi.GetBlockStart(serial)] {
+		isEarlier := !found || event.OriginalTime != 0 && event.OriginalTime < revokedAt
+		if isEarlier && event.RevokedSet != nil && event.RevokedSet.Serials.Contains(serial) {
+			revokedAt, reason, found = event.GetRevocationTime(), event.RevokedSet.Reason, true
+			if !x.hasRepeatedSets {
+				break
+			}
+		}
+	}
+	return revokedAt, reason, found
 }
 
 // GetRevocationReason returns the CRLReason of a certificate that the event at position revokes for reason, singly or by a set.
@@ -172,10 +242,16 @@ func (x *EventIndex) GetRevocationReason(serial mtc.Serial, position sequencerap
 	return reason
 }
 
-// ResolveRevocation returns a copy of the single revocation of event, with the result of GetRevocationReason.
+// ResolveRevocation returns a copy of the single revocation of event, with the time and reason of the certificate's first revocation.
+// A range or set that is repeated later can precede it, see PreferRepeatedRevocation.
 func (x *EventIndex) ResolveRevocation(event *sequencerapi.Event) *sequencerapi.Revocation {
-	resolved := *event.Revocation
-	resolved.Reason = x.GetRevocationReason(resolved.Serial, event.Position, resolved.Reason)
+	resolved, serial := *event.Revocation, event.Revocation.Serial
+	var single *sequencerapi.Event
+	if event.OriginalTime != 0 {
+		single = event
+	}
+	resolved.RevokedAt, resolved.Reason = selectEarlierRevocation(x.findRepeatedRevocation(serial, single),
+		x.limitRevocationTime(serial, resolved.RevokedAt), x.GetRevocationReason(serial, event.Position, resolved.Reason))
 	return &resolved
 }
 

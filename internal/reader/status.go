@@ -81,15 +81,19 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
 	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
 	if single, isRevoked := r.storage.revocations.get(serial); isRevoked {
-		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
+		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), single.revokedAt
 		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil || v.events.Sets.FindRevokedSet(serial) != nil
 	} else if revoked, position := v.events.Sets.FindRevokedSetWithPosition(serial); revoked != nil {
 		status.Revoked, status.IsRevokedByOperator = true, true
-		status.Reason, status.RevokedAt = v.events.GetRevocationReason(serial, position, revoked.Reason), v.events.GetRevocationTime(serial, revoked.RevokedAt)
+		status.Reason, status.RevokedAt = v.events.GetRevocationReason(serial, position, revoked.Reason), revoked.RevokedAt
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
 		status.Revoked, status.RevokedAt, status.IsRevokedByOperator = true, revoked.RevokedAt, true
 	}
-	if status.Revoked && r.config.Loop.CheckClock() == nil { // All clocks may have been ahead.
+	if !status.Revoked {
+		return status
+	}
+	status.RevokedAt, status.Reason = v.events.FindFirstRevocation(serial, status.RevokedAt, status.Reason)
+	if r.config.Loop.CheckClock() == nil { // All clocks may have been ahead.
 		status.RevokedAt = min(status.RevokedAt, r.config.Loop.Now().Unix())
 	}
 	return status

@@ -102,12 +102,12 @@ func (l *leader) handleRepeatRevocations(list *sequencerapi.EventList, reply fun
 		reply(&rpc.Empty{}, nil)
 		return
 	}
-	l.propose(&state.Command{RepeatedEvents: repeated}, replyWithResult(reply))
+	l.propose(&state.Command{RepeatedEvents: repeated, KeepsOriginalTimes: true}, replyWithResult(reply))
 }
 
 // checkRepeatedEvent accepts a valid event of one kind, other than a landmark, that concerns only the logs before logNumber.
 func checkRepeatedEvent(event *sequencerapi.Event, logNumber uint16) (err error) {
-	first, isValid, single := mtc.NewSerial(1, 0), true, sequencerapi.Event{Position: event.Position}
+	first, isValid, single := mtc.NewSerial(1, 0), true, sequencerapi.Event{Position: event.Position, OriginalTime: event.OriginalTime}
 	switch {
 	case event.Revocation != nil:
 		single.Revocation, isValid = event.Revocation, event.Revocation.Serial >= first && sequencerapi.IsRevocationReason(event.Revocation.Reason)
@@ -135,6 +135,8 @@ func checkRepeatedEvent(event *sequencerapi.Event, logNumber uint16) (err error)
 
 func (l *leader) advanceDeferredEvents() {
 	if l.state.HasDeferredEvents() {
-		l.StartTask(&l.deferredTask, "repeat revocations", func(finish func(error)) { l.commit(&state.Command{AddDeferredEvents: true}, finish) })
+		l.StartTask(&l.deferredTask, "repeat revocations", func(finish func(error)) {
+			l.commit(&state.Command{AddDeferredEvents: true, KeepsOriginalTimes: true}, finish)
+		})
 	}
 }

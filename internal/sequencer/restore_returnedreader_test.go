@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -212,21 +213,98 @@ func TestReturnedIncidentGetsAnotherNameIfItsOwnWasUsedAgain(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReturnedRevocationLosesItsReasonInALaterRange(t *testing.T) {
+// testRevocation is a single revocation, a set or a range of one certificate.
+type testRevocation struct {
+	kind   string
+	reason int
+	isLost bool
+}
+
+func (r testRevocation) newEvent(order *sequencertest.Order, revokedAt int64) (event sequencerapi.Event) {
+	event.Position = sequencerapi.GetFirstEvent(1)
+	switch r.kind {
+	case "single":
+		event.Revocation = &sequencerapi.Revocation{Serial: order.Serial, Reason: r.reason, RevokedAt: revokedAt, NotAfter: order.NotAfter.Unix()}
+	case "set":
+		event.RevokedSet = &sequencerapi.RevokedSet{Serials: buildBlocks(order)[0], Reason: r.reason, RevokedAt: revokedAt, NotAfter: order.NotAfter.Unix()}
+	default:
+		event.RevokedRange = &sequencerapi.RevokedRange{Start: order.Serial, End: order.Serial + 1, RevokedAt: revokedAt}
+	}
+	return event
+}
+
+// listRevocationSequences returns all sequences of length revocations. Each index has its own reason.
+func listRevocationSequences(length int) (sequences [][]testRevocation) {
+	if length == 0 {
+		return [][]testRevocation{nil}
+	}
+	reason := []int{3, 4, 5}[length-1]
+	for _, prefix := range listRevocationSequences(length - 1) {
+		for _, next := range []testRevocation{{kind: "single", reason: reason}, {kind: "single", reason: sequencerapi.ReasonKeyCompromise}, {kind: "set", reason: reason}, {kind: "range"}} {
+			for _, next.isLost = range []bool{false, true} {
+				sequences = append(sequences, append(slices.Clone(prefix), next))
+			}
+		}
+	}
+	return sequences
+}
+
+// Each certificate has one sequence of revocations. The lost ones return last, in each order and twice.
+func TestReturnedRevocationsKeepTheirTimesAndReasons(t *testing.T) {
+	t.Run("in order", func(t *testing.T) { checkReturnedRevocations(t, false) })
+	t.Run("reversed", func(t *testing.T) { checkReturnedRevocations(t, true) })
+}
+
+func checkReturnedRevocations(t *testing.T, isReversed bool) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
-	serial := shard.Issue(1)[0].Serial
+	sequences := listRevocationSequences(3)
+	orders, firstTimes := shard.Issue(len(sequences)), make([][2]int64, len(sequences))
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
-	testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serial, End: serial + 1}))
-	rangeTime := waitForStatus(cluster, serial, 0).RevokedAt
-	lost := sequencerapi.Event{
-		Position: sequencerapi.GetFirstEvent(1), Revocation: &sequencerapi.Revocation{Serial: serial, Reason: reasonSuperseded, RevokedAt: rangeTime - 60},
+	var lost []sequencerapi.Event
+	for step := range 3 {
+		for index, sequence := range sequences {
+			startTime := cluster.Now().Unix()
+			switch event := sequence[step].newEvent(orders[index], startTime); {
+			case sequence[step].isLost:
+				lost = append(lost, event)
+			case event.Revocation != nil:
+				revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[index].Serial, Reason: event.Revocation.Reason})
+			case event.RevokedSet != nil:
+				testutil.Must(callLeader(cluster, sequencerapi.RevokeSets, &sequencerapi.RevokeSetsRequest{Sets: []sequencerapi.RevokedSet{*event.RevokedSet}}))
+			default:
+				testutil.Must(callLeader(cluster, sequencerapi.RevokeRange, event.RevokedRange))
+			}
+			if step == 0 {
+				firstTimes[index] = [2]int64{startTime, cluster.Now().Unix()}
+			}
+		}
+		cluster.StepClock(2 * time.Second)
 	}
-	list := &sequencerapi.EventList{Events: []sequencerapi.Event{lost}}
-	testutil.Must(sequencerapi.RepeatRevocations.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), list, sequencertest.Timeout))
-	nextEvent := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Issue(1)[0].Serial}).NextEvent
-	var violation error
-	if status := waitForStatus(cluster, serial, nextEvent); status.Reason != reasonSuperseded || status.RevokedAt != lost.Revocation.RevokedAt {
-		violation = fmt.Errorf("the reason is %d, and the time %d s later", status.Reason, status.RevokedAt-lost.Revocation.RevokedAt)
+	if isReversed {
+		slices.Reverse(lost)
 	}
-	testutil.ExpectFailure(t, violation, "the reason is 0, and the time 60 s later")
+	repeatLostEvents := func() sequencerapi.EventPosition {
+		testutil.Must(sequencerapi.RepeatRevocations.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), &sequencerapi.EventList{Events: lost}, sequencertest.Timeout))
+		return fetchNextEvent(cluster)
+	}
+	nextEvent := repeatLostEvents()
+	if end := repeatLostEvents(); end != nextEvent {
+		t.Errorf("the second repetition has added %d events", end-nextEvent)
+	}
+	last := shard.Issue(1)[0]
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: last.Serial})
+	waitForCRLEntry(t, cluster, last)
+	for index, sequence := range sequences {
+		expectedReason := sequence[0].reason
+		if slices.ContainsFunc(sequence, func(r testRevocation) bool { return r.reason == sequencerapi.ReasonKeyCompromise }) {
+			expectedReason = sequencerapi.ReasonKeyCompromise
+		}
+		_, entry := waitForCRLEntry(t, cluster, orders[index])
+		status, times := waitForStatus(cluster, orders[index].Serial, nextEvent), firstTimes[index]
+		if entry.ReasonCode != expectedReason || status.Reason != expectedReason ||
+			entry.RevocationTime.Unix() != status.RevokedAt || status.RevokedAt < times[0] || status.RevokedAt > times[1] {
+			t.Errorf("%+v: the CRL has reason %d at %d, and the status %d at %d; expected %d within %d",
+				sequence, entry.ReasonCode, entry.RevocationTime.Unix(), status.Reason, status.RevokedAt, expectedReason, times)
+		}
+	}
 }

@@ -50,6 +50,19 @@ func (e *Event) GetRevokedEnd() mtc.Serial {
 	return 0
 }
 
+// GetRevocationTime returns the Unix time at which the revocation of e was first committed, or 0 for another kind of event.
+func (e *Event) GetRevocationTime() int64 {
+	switch {
+	case e.Revocation != nil:
+		return cmp.Or(e.OriginalTime, e.Revocation.RevokedAt)
+	case e.RevokedRange != nil:
+		return cmp.Or(e.OriginalTime, e.RevokedRange.RevokedAt)
+	case e.RevokedSet != nil:
+		return cmp.Or(e.OriginalTime, e.RevokedSet.RevokedAt)
+	}
+	return 0
+}
+
 // OmitUncertified returns e without the members of its range, window or set from certifiedEnd on, unless those are all of them.
 func (e Event) OmitUncertified(certifiedEnd mtc.Serial) Event {
 	if e.GetCoveredEnd() <= certifiedEnd {

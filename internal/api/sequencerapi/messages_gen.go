@@ -2167,8 +2167,8 @@ func (z *EntryTile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	if z.Landmark == nil {
 		o = msgp.AppendNil(o)
@@ -2232,6 +2232,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.OriginalTime)
 	return
 }
 
@@ -2457,6 +2458,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OriginalTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OriginalTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2507,6 +2516,7 @@ func (z *Event) Msgsize() (s int) {
 	} else {
 		s += z.RevokedSet.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -30,7 +30,7 @@ var (
 	FetchEvents = rpc.NewMethod[EventsRequest, EventList](215, "sequencer.FetchEvents", rpc.RoleReader, rpc.RoleSequencer)
 
 	// RepeatRevocations commits the revocations, ranges, blocked keys, renewal windows and incidents that a reader stores of
-	// closed logs, at new positions. One that is in effect changes nothing.
+	// closed logs, at new positions and with their Event.OriginalTime. One that is in effect changes nothing.
 	RepeatRevocations = rpc.NewMethod[EventList, rpc.Empty](233, "sequencer.RepeatRevocations", rpc.RoleReader)
 )
 
@@ -170,6 +170,9 @@ type Event struct {
 	RenewalWindow *RenewalWindow
 	SetBlock      *SetBlock
 	RevokedSet    *RevokedSet
+	// OriginalTime, unless it is 0, is the Unix time of the lost revocation that the event repeats. RevokedAt is then the time
+	// of the repetition. Such an event precedes every revocation with a later time, whatever their positions.
+	OriginalTime int64
 }
 
 // LandmarkRecord is a landmark with the hashes of its two subtrees.

@@ -39,7 +39,7 @@ func BenchmarkSignCRLs(b *testing.B) {
 	publisher := NewCRLPublisher(&Config{Certificate: certificate, Key: key, PrefixURLs: []string{"http://ca.test"}})
 	for _, count := range []int{0, 100_000} {
 		for i := range count {
-			publisher.addEntry(&sequencerapi.Revocation{Serial: mtc.NewSerial(1, uint64(i)), Reason: 4, NotAfter: testTime + int64(i)}, testTime)
+			publisher.addEntry(&sequencerapi.Revocation{Serial: mtc.NewSerial(1, uint64(i)), Reason: 4, NotAfter: testTime + int64(i), RevokedAt: testTime})
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {

@@ -76,10 +76,7 @@ func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 	}
 	p.StartTask(&p.task, "issue CRLs", func(finish func(error)) {
 		p.commitScope(minNumber, finish, func(record state.CRLRecord, scope state.RevocationScope) {
-			add := func(event *sequencerapi.Event) {
-				revocation := p.State.GetEvents().ResolveRevocation(event)
-				p.addEntry(revocation, p.State.GetEvents().GetRevocationTime(revocation.Serial, revocation.RevokedAt))
-			}
+			add := func(event *sequencerapi.Event) { p.addEntry(p.State.GetEvents().ResolveRevocation(event)) }
 			p.visitRevocations(p.nextEvent, scope.NextEvent, add, finish, func() {
 				p.nextEvent = scope.NextEvent
 				expired, unknown, events := p.State.ListExpiredSizes(), p.State.ListUnknownRanges(record.ThisUpdate), p.State.GetEvents()
@@ -110,9 +107,9 @@ func (p *CRLPublisher) IssueIfDue(minNumber uint64) {
 	})
 }
 
-func (p *CRLPublisher) addEntry(revocation *sequencerapi.Revocation, revokedAt int64) {
+func (p *CRLPublisher) addEntry(revocation *sequencerapi.Revocation) {
 	partition := &p.entries[sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))]
-	*partition = append(*partition, crlEntry{revocation.Serial, revokedAt, revocation.NotAfter, revocation.Reason})
+	*partition = append(*partition, crlEntry{revocation.Serial, revocation.RevokedAt, revocation.NotAfter, revocation.Reason})
 }
 
 // signCRLs runs off the loop.
@@ -130,6 +127,10 @@ func (p *CRLPublisher) signCRLs(record state.CRLRecord, ranges []mtc.SerialRange
 			extensions = append(extensions, marshalRevokedRanges(merged, sets[partition].omitsRanges || len(sets[partition].rangeSets) > 0))
 		}
 		entries[partition] = compactCRLEntries(entries[partition], expired)
+		for i := range entries[partition] {
+			entry := &entries[partition][i]
+			entry.revokedAt, entry.reason = events.PreferRepeatedRevocation(entry.serial, entry.revokedAt, entry.reason)
+		}
 		crls[partition], err = createCRL(p.Certificate, p.Key, record, sets[partition].mergeEntries(entries[partition], events), extensions)
 		if err != nil {
 			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)

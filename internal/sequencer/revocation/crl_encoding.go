@@ -41,7 +41,7 @@ type crlEntry struct {
 }
 
 // compactCRLEntries sorts entries by serial number, and removes the expired and the replaced ones. Only a key
-// compromise replaces a revocation.
+// compromise, or an earlier revocation that was lost, replaces a revocation.
 func compactCRLEntries(entries []crlEntry, expired verify.ExpiredSizes) []crlEntry {
 	getRank := func(entry crlEntry) int {
 		if entry.reason == sequencerapi.ReasonKeyCompromise {
@@ -50,7 +50,9 @@ func compactCRLEntries(entries []crlEntry, expired verify.ExpiredSizes) []crlEnt
 		return 1
 	}
 	entries = slices.DeleteFunc(entries, func(entry crlEntry) bool { return expired.Contains(entry.serial) })
-	slices.SortFunc(entries, func(a, b crlEntry) int { return cmp.Or(cmp.Compare(a.serial, b.serial), getRank(a)-getRank(b)) })
+	slices.SortFunc(entries, func(a, b crlEntry) int {
+		return cmp.Or(cmp.Compare(a.serial, b.serial), getRank(a)-getRank(b), cmp.Compare(a.revokedAt, b.revokedAt))
+	})
 	return slices.CompactFunc(entries, func(a, b crlEntry) bool { return a.serial == b.serial })
 }
 

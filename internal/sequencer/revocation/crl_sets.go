@@ -55,12 +55,12 @@ func (p *partitionSets) mergeEntries(singles []crlEntry, events *logstore.EventI
 	for _, event := range p.entrySets {
 		revoked := event.RevokedSet
 		for serial := range revoked.Serials.All() {
-			reason := events.GetRevocationReason(serial, event.Position, revoked.Reason)
-			entries = append(entries, crlEntry{serial, events.GetRevocationTime(serial, revoked.RevokedAt), revoked.NotAfter, reason})
+			revokedAt, reason := events.FindFirstRevocation(serial, revoked.RevokedAt, events.GetRevocationReason(serial, event.Position, revoked.Reason))
+			entries = append(entries, crlEntry{serial, revokedAt, revoked.NotAfter, reason})
 		}
 	}
 	for _, entry := range p.rangeEntries {
-		entry.revokedAt = events.GetRevocationTime(entry.serial, math.MaxInt64)
+		entry.revokedAt, entry.reason = events.FindFirstRevocation(entry.serial, math.MaxInt64, 0)
 		entries = append(entries, entry)
 	}
 	slices.SortStableFunc(entries, func(a, b crlEntry) int { return cmp.Compare(a.serial, b.serial) })

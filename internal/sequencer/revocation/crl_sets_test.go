@@ -35,7 +35,7 @@ func TestCRLsListSetsAsEntriesAndThenAsRanges(t *testing.T) {
 
 	certificate, key := newCRLIssuer(mtc.SchemeEd25519Padded)
 	publisher := NewCRLPublisher(&Config{Certificate: certificate, Key: key, PrefixURLs: []string{"http://ca.test"}})
-	publisher.addEntry(&sequencerapi.Revocation{Serial: first + 5, Reason: sequencerapi.ReasonKeyCompromise, NotAfter: notAfter}, testTime-10)
+	publisher.addEntry(&sequencerapi.Revocation{Serial: first + 5, Reason: sequencerapi.ReasonKeyCompromise, NotAfter: notAfter, RevokedAt: testTime - 10})
 	sets, _ := assignSets(events.Sets.Events, testTime, maxEntryCount)
 	common := mtc.SerialRange{Start: first + 7, End: first + 9}
 	crls := testutil.Must(publisher.signCRLs(state.CRLRecord{Number: 1, ThisUpdate: testTime}, []mtc.SerialRange{common}, &sets, nil, &events))

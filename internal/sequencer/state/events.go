@@ -24,8 +24,10 @@ func (m *Machine) addEvent(batch *pebble.Batch, event sequencerapi.Event) error 
 	if event.Revocation != nil || event.RevokedSet != nil {
 		m.LastRevocation = event.Position
 	}
-	if revocation := event.Revocation; revocation != nil {
-		if err := batch.Set(makeRevocationKey(revocation.Serial, event.Position), rpc.Encode(revocation), nil); err != nil {
+	if event.Revocation != nil {
+		revocation := *event.Revocation
+		revocation.RevokedAt = event.GetRevocationTime()
+		if err := batch.Set(makeRevocationKey(revocation.Serial, event.Position), rpc.Encode(&revocation), nil); err != nil {
 			return err
 		}
 	}

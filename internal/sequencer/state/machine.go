@@ -230,15 +230,15 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 	case c.KeyScan != nil:
 		return nil, revoker{m}.applyKeyScan(batch, c.KeyScan, c.Time)
 	case c.RevokedRange != nil:
-		return revoker{m}.applyRevokedRange(batch, *c.RevokedRange, false, c.Time)
+		return revoker{m}.applyRevokedRange(batch, *c.RevokedRange, false, 0, c.Time)
 	case c.MergedRange != nil:
-		return revoker{m}.applyRevokedRange(batch, *c.MergedRange, true, c.Time)
+		return revoker{m}.applyRevokedRange(batch, *c.MergedRange, true, 0, c.Time)
 	case c.RenewalWindow != nil:
 		return revoker{m}.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.SetBlock != nil:
 		return nil, revoker{m}.applySetBlock(batch, c.SetBlock)
 	case len(c.RevokedSets) > 0:
-		return nil, revoker{m}.applyRevokedSets(batch, c.RevokedSets, c.Time)
+		return nil, revoker{m}.applyRevokedSets(batch, c.RevokedSets, 0, c.Time)
 	case c.IncidentSample != nil:
 		return nil, applySample(batch, c.IncidentSample, c.Time)
 	case c.OutboxDeletion != nil:
@@ -250,9 +250,9 @@ func (m *Machine) dispatch(batch *pebble.Batch, c *Command) (result any, err err
 	case c.Restrictions != nil:
 		return applyRestrictions(batch, c.Restrictions)
 	case c.AddDeferredEvents:
-		return nil, revoker{m}.applyDeferredEvents(batch, c.Time)
+		return nil, revoker{m}.applyDeferredEvents(batch, c.KeepsOriginalTimes, c.Time)
 	case len(c.RepeatedEvents) > 0:
-		return revoker{m}.applyRepeatedEvents(batch, c.RepeatedEvents, c.Time)
+		return revoker{m}.applyRepeatedEvents(batch, c.RepeatedEvents, c.KeepsOriginalTimes, c.Time)
 	case c.Reopening != nil:
 		return newRejection(rpc.ErrRejected, "the halt has ended: %s", c.Reopening.AcceptedHalt), nil
 	case c.CheckedHistoryID != 0:

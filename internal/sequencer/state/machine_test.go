@@ -258,3 +258,32 @@ func TestCommandOfAnEarlierReleaseDefersNoRenewalWindow(t *testing.T) {
 		}
 	}
 }
+
+// A replay that repeated the events of an earlier release in another order, or with other times, would differ from the original.
+func TestDeferredEventsOfAnEarlierReleaseKeepTheirOrderAndGetNewTimes(t *testing.T) {
+	for keepsOriginalTimes, expected := range map[bool][]uint64{false: {1, 4, 5, 2, 0, 3}, true: {0, 1, 2, 3, 4, 5}} {
+		m := newTestMachine(t, vfs.NewMem(), "/")
+		batch := m.database.NewIndexedBatch()
+		for index := range uint64(len(expected)) {
+			revocation := &sequencerapi.Revocation{Serial: mtc.NewSerial(1, index), RevokedAt: 100}
+			if err := m.deferEvent(batch, sequencerapi.Event{Position: m.NextEvent + sequencerapi.EventPosition(index), Revocation: revocation}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			t.Fatal(err)
+		}
+		m.mustApply(t, Command{AddDeferredEvents: true, KeepsOriginalTimes: keepsOriginalTimes})
+		var indexes []uint64
+		err := m.visitEvents(m.database, 0, func(event *sequencerapi.Event) error {
+			if revokedAt := event.GetRevocationTime(); (revokedAt == 100) != keepsOriginalTimes {
+				t.Errorf("with KeepsOriginalTimes %t, the time is %d", keepsOriginalTimes, revokedAt)
+			}
+			indexes = append(indexes, event.Revocation.Serial.Index())
+			return nil
+		})
+		if err != nil || !slices.Equal(indexes, expected) {
+			t.Errorf("with KeepsOriginalTimes %t, the order is %v with error %v, expected %v", keepsOriginalTimes, indexes, err, expected)
+		}
+	}
+}

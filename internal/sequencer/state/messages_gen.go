@@ -143,8 +143,8 @@ func (z *Certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -344,6 +344,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.HaltStart.HistoryID)
 		o = msgp.AppendInt64(o, z.HaltStart.Time)
 	}
+	o = msgp.AppendBool(o, z.KeepsOriginalTimes)
 	return
 }
 
@@ -895,6 +896,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsOriginalTimes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsOriginalTimes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1017,6 +1026,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Int64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 

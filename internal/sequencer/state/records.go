@@ -64,6 +64,8 @@ type Command struct {
 	OutboxDeletion *sequencerapi.OutboxDeletion
 	// HaltStart stands for a field of the second group.
 	HaltStart *HaltStart
+	// KeepsOriginalTimes accompanies AddDeferredEvents and RepeatedEvents, except in the commands of earlier releases.
+	KeepsOriginalTimes bool
 }
 
 // HaltStart is a confirmed time at which a history of the Raft group had halted. It says nothing about another history, which

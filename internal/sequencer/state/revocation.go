@@ -27,7 +27,7 @@ type revoker struct{ *Machine }
 
 func (m revoker) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now int64) (any, error) {
 	entry := &sequencerapi.OutboxEntry{Position: m.NextEvent, Serial: c.Revocation.Serial, Reason: c.Revocation.Reason, Time: now, Cause: c.Cause, AuditRecord: c.AuditRecord}
-	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
+	isOwn, err := m.revokeCertificate(batch, c.Revocation, 0, now)
 	if err != nil {
 		return nil, err
 	}
@@ -39,8 +39,8 @@ func (m revoker) applyRevocation(batch *pebble.Batch, c *RevocationCommand, now 
 }
 
 // revokeCertificate records revocation unless the certificate is revoked for as strong a reason. It
-// reports whether the revocation in effect stems from the same request.
-func (m revoker) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, now int64) (isOwn bool, err error) {
+// reports whether the revocation in effect stems from the same request. originalTime is as in sequencerapi.Event.
+func (m revoker) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, originalTime, now int64) (isOwn bool, err error) {
 	previous, err := readRevocation(batch, revocation.Serial)
 	if err != nil {
 		return false, err
@@ -50,18 +50,25 @@ func (m revoker) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.
 	}
 	revocation.RevokedAt = now
 	if previous != nil {
-		if previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise {
+		revocation.IsByOperator = revocation.IsByOperator || previous.IsByOperator
+		switch {
+		case originalTime != 0 && originalTime < previous.RevokedAt:
+			if previous.Reason == sequencerapi.ReasonKeyCompromise {
+				revocation.Reason, revocation.RequestID = previous.Reason, previous.RequestID
+			}
+		case previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise:
 			return previous.RequestID == revocation.RequestID && revocation.RequestID != 0, nil
+		default:
+			revocation.RevokedAt, originalTime = previous.RevokedAt, 0
 		}
-		revocation.RevokedAt, revocation.IsByOperator = previous.RevokedAt, revocation.IsByOperator || previous.IsByOperator
 	}
-	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation})
+	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation, OriginalTime: originalTime})
 }
 
 func (m revoker) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now int64) error {
 	for _, revocation := range result.Revocations {
 		entry := &sequencerapi.OutboxEntry{Position: m.NextEvent, Serial: revocation.Serial, Reason: revocation.Reason, Time: now, Cause: result.Cause}
-		_, err := m.revokeCertificate(batch, revocation, now)
+		_, err := m.revokeCertificate(batch, revocation, 0, now)
 		if err := errors.Join(err, m.addOutboxEntry(batch, entry)); err != nil {
 			return err
 		}
@@ -72,11 +79,17 @@ func (m revoker) applyKeyScan(batch *pebble.Batch, result *KeyScanResult, now in
 }
 
 // applyRevokedRange counts every earlier range against the limit, or with isMerged only those that relying parties would receive.
-func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, isMerged bool, now int64) (any, error) {
+func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, isMerged bool, originalTime, now int64) (any, error) {
 	contains := func(existing sequencerapi.RevokedRange) bool {
 		return existing.Start <= revoked.Start && revoked.End <= existing.End
 	}
-	if slices.ContainsFunc(m.events.RevokedRanges, contains) {
+	isInEffect := func(existing sequencerapi.RevokedRange) bool {
+		return contains(existing) && (originalTime == 0 || existing.RevokedAt <= originalTime)
+	}
+	isRepeated := func(existing sequencerapi.Event) bool {
+		return contains(*existing.RevokedRange) && existing.OriginalTime <= originalTime
+	}
+	if slices.ContainsFunc(m.events.RevokedRanges, isInEffect) || slices.ContainsFunc(m.events.RepeatedRanges, isRepeated) {
 		return nil, nil
 	}
 	if len(m.events.RevokedRanges) >= maxRevokedRanges {
@@ -86,7 +99,7 @@ func (m revoker) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Rev
 		}
 	}
 	revoked.RevokedAt = now
-	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})
+	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked, OriginalTime: originalTime})
 }
 
 func (m revoker) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) (any, error) {

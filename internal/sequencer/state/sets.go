@@ -17,14 +17,14 @@ func (m revoker) applySetBlock(batch *pebble.Batch, block *sequencerapi.SetBlock
 }
 
 // applyRevokedSets skips a set whose members are all in earlier ones. Where sets overlap, the first has the date and reason.
-func (m revoker) applyRevokedSets(batch *pebble.Batch, sets []sequencerapi.RevokedSet, now int64) error {
+func (m revoker) applyRevokedSets(batch *pebble.Batch, sets []sequencerapi.RevokedSet, originalTime, now int64) error {
 	for _, revoked := range sets {
 		for serial := range revoked.Serials.All() {
-			if m.events.Sets.FindRevokedSet(serial) != nil {
+			if revokedAt, _, found := m.events.FindEarliestSet(serial); found && (originalTime == 0 || revokedAt <= originalTime) {
 				continue
 			}
 			revoked.RevokedAt = now
-			if err := m.addEvent(batch, sequencerapi.Event{RevokedSet: &revoked}); err != nil {
+			if err := m.addEvent(batch, sequencerapi.Event{RevokedSet: &revoked, OriginalTime: originalTime}); err != nil {
 				return err
 			}
 			break
@@ -35,11 +35,11 @@ func (m revoker) applyRevokedSets(batch *pebble.Batch, sets []sequencerapi.Revok
 
 // findSetRevocation returns the revocation of serial by a set, or nil.
 func (m *Machine) findSetRevocation(serial mtc.Serial) *sequencerapi.Revocation {
-	revoked := m.events.Sets.FindRevokedSet(serial)
-	if revoked == nil {
+	revokedAt, reason, found := m.events.FindEarliestSet(serial)
+	if !found {
 		return nil
 	}
-	return &sequencerapi.Revocation{Serial: serial, Reason: revoked.Reason, RevokedAt: revoked.RevokedAt, IsByOperator: true}
+	return &sequencerapi.Revocation{Serial: serial, Reason: reason, RevokedAt: revokedAt, IsByOperator: true}
 }
 
 // deleteExpiredSets deletes the blocks whose serial numbers are all below the revocation start of their log.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -130,32 +131,46 @@ func (m *Machine) discardEvents(batch *pebble.Batch, start sequencerapi.EventPos
 
 func (m *Machine) deferEvent(batch *pebble.Batch, event sequencerapi.Event) error {
 	encoded := rpc.Encode(&event)
+	if event.OriginalTime == 0 { // Earlier releases lack this last field, and the order of the hashes must not change in a replay.
+		encoded[0]--
+		encoded = encoded[:len(encoded)-1]
+	}
 	hash := mtc.HashLeaf(encoded)
 	m.HasDeferredEvents = true
 	return batch.Set(append([]byte{prefixDeferred}, hash[:]...), encoded, nil)
 }
 
 // applyDeferredEvents repeats a bounded number of the deferred revocations. One that is in effect changes nothing.
-func (m revoker) applyDeferredEvents(batch *pebble.Batch, now int64) error {
-	return visitKeys(batch, []byte{prefixDeferred}, []byte{prefixDeferred + 1}, func(iterator *pebble.Iterator) error {
-		m.HasDeferredEvents = iterator.First()
-		for i := 0; i < maxListedEvents && m.HasDeferredEvents; i, m.HasDeferredEvents = i+1, iterator.Next() {
-			event, err := rpc.Decode[sequencerapi.Event](iterator.Value())
-			if err == nil {
-				_, err = m.repeatEvent(batch, event, now)
-			}
+func (m revoker) applyDeferredEvents(batch *pebble.Batch, keepsOriginalTimes bool, now int64) error {
+	var events []sequencerapi.Event
+	err := visitKeys(batch, []byte{prefixDeferred}, []byte{prefixDeferred + 1}, func(iterator *pebble.Iterator) error {
+		for m.HasDeferredEvents = iterator.First(); m.HasDeferredEvents && len(events) < maxListedEvents; m.HasDeferredEvents = iterator.Next() {
+			event, err := rpc.Decode[sequencerapi.Event](slices.Clone(iterator.Value()))
 			if err = errors.Join(err, batch.Delete(iterator.Key(), nil)); err != nil {
 				return err
 			}
+			events = append(events, *event)
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	if keepsOriginalTimes { // Positions decide between the revocations of one second.
+		slices.SortStableFunc(events, func(a, b sequencerapi.Event) int { return cmp.Compare(a.Position, b.Position) })
+	}
+	_, err = m.applyRepeatedEvents(batch, events, keepsOriginalTimes, now)
+	return err
 }
 
 // applyRepeatedEvents applies all of events, and returns the rejection of a range if there is one.
-func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, now int64) (result any, err error) {
+func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, keepsOriginalTimes bool, now int64) (result any, err error) {
 	for i := range events {
-		rejected, err := m.repeatEvent(batch, &events[i], now)
+		var originalTime int64
+		if keepsOriginalTimes { // The clocks of the lost history may have been ahead.
+			originalTime = max(0, min(events[i].GetRevocationTime(), now))
+		}
+		rejected, err := m.repeatEvent(batch, &events[i], originalTime, now)
 		if err != nil {
 			return nil, err
 		}
@@ -167,14 +182,14 @@ func (m revoker) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.
 }
 
 // repeatEvent gives an event other than a landmark the next position, unless it is in effect. Its result is nil or a rejection.
-func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
+func (m revoker) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, originalTime, now int64) (result any, err error) {
 	switch {
 	case event.Revocation != nil:
-		_, err = m.revokeCertificate(batch, *event.Revocation, now)
+		_, err = m.revokeCertificate(batch, *event.Revocation, originalTime, now)
 	case event.RevokedRange != nil:
-		return m.applyRevokedRange(batch, *event.RevokedRange, true, now)
+		return m.applyRevokedRange(batch, *event.RevokedRange, true, originalTime, now)
 	case event.RevokedSet != nil:
-		err = m.applyRevokedSets(batch, []sequencerapi.RevokedSet{*event.RevokedSet}, now)
+		err = m.applyRevokedSets(batch, []sequencerapi.RevokedSet{*event.RevokedSet}, originalTime, now)
 	case event.SetBlock != nil:
 		err = m.applySetBlock(batch, event.SetBlock)
 	case event.RenewalWindow != nil:
