@@ -48,8 +48,8 @@ linearizable read with two scans, and a reader's call. The frontend that served 
 
 The URL now has the serial number, the position of the issuance record, and a checksum that includes the account. A 202 needs no shard, and one reader's reply serves the later serial numbers for a second. The download reads one record, whose account and
 inclusion proof are checked, and gets 202 while the shard's window is congested. Any mismatch, and a URL without a locator, reads the order as before. I expected a forged locator to learn only whether a landmark covers a serial number.
-An independent test (model-labelled) also obtained the certificate of its own order that had become invalid for a late signature, because the record does not show that. Such an entry is revoked, and anyone can build
-its certificate from the log. This is open (`TestKnownIssueComputedLocatorDownloadsTheEntryOfAnInvalidOrder`). The locator also breaks a script that derives the order's URL from this one.
+An independent test (model-labelled) also obtained the certificate of its own order that had become invalid for a late signature, because the record does not show that. The shard
+[now checks the order's outcome](fixes/acme/locator-downloaded-an-invalid-order.md) in the same call. The locator also breaks a script that derives the order's URL from this one.
 
 Three paired runs of 5,160 renewals at 200/s, with a landmark every 12 s, so that a third of the requests are downloads:
 

@@ -3,7 +3,6 @@ package frontend
 import (
 	"crypto/x509"
 	"encoding/pem"
-	"fmt"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -71,8 +70,8 @@ func newLandmarkFixture(t *testing.T) *landmarkFixture {
 		f.readerCalls.Add(1)
 		return readerapi.LandmarkProof{Ready: f.isReady.Load(), RetryAfterSeconds: 100, Landmark: 1, Subtree: subtree, SubtreeHash: mtc.HashLeaf(entry)}
 	})
-	respondWith(mux, shardapi.GetIssuance, func(position *shardapi.Position) (reply shardapi.IssuanceReply) {
-		if f.shardCalls.Add(1); *position == f.locator.Position {
+	respondWith(mux, shardapi.GetValidIssuance, func(request *shardapi.ValidIssuanceRequest) (reply shardapi.IssuanceReply) {
+		if f.shardCalls.Add(1); request.Position == f.locator.Position && request.Serial == f.locator.Serial && !f.isOrderInvalid.Load() {
 			reply.Issuance = issuance
 		}
 		return reply
@@ -91,7 +90,7 @@ func newLandmarkFixture(t *testing.T) *landmarkFixture {
 	})
 	settings := f.frontend.view.Load().Settings
 	settings.CAs = slices.Clone(settings.CAs)
-	methods := []uint16{readerapi.ProveLandmark.ID(), shardapi.GetIssuance.ID(), shardapi.GetOrder.ID(), shardapi.CreateOrder.ID()}
+	methods := []uint16{readerapi.ProveLandmark.ID(), shardapi.GetValidIssuance.ID(), shardapi.GetOrder.ID(), shardapi.CreateOrder.ID()}
 	settings.CAs[0].Readers = overridingCaller{settings.CAs[0].Readers, mux, methods}
 	settings.Shards = []rpc.Caller{overridingCaller{settings.Shards[0], mux, methods}}
 	testutil.RequireNoError(t, f.frontend.Reload(settings))
@@ -154,19 +153,13 @@ func TestLocatorSavesTheCallsOfALandmarkDownload(t *testing.T) {
 	})
 }
 
-func TestKnownIssueComputedLocatorDownloadsTheEntryOfAnInvalidOrder(t *testing.T) {
+func TestComputedLocatorDownloadsNoEntryOfAnInvalidOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) })
 		f := newLandmarkFixture(t)
 		f.isReady.Store(true)
 		f.isOrderInvalid.Store(true)
-		owner, _ := f.frontend.urls.parseAccount(f.account.URL)
-		path := pathLandmark + "/" + f.locator.Order.String()
-		var violation error
-		if without, with := f.post(t, path, "").Status, f.post(t, path+"/"+f.locator.Format(owner), "").Status; with != without {
-			violation = fmt.Errorf("the status is %d with the locator, and %d without it", with, without)
-		}
-		testutil.ExpectFailure(t, violation, "the status is 200 with the locator, and 404 without it")
+		f.checkDownload(t, f.locator, http.StatusNotFound, 1, 2)
 	})
 }
 

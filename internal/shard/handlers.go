@@ -124,6 +124,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}))
 	shardapi.FinalizeOrder.HandleWithTimeout(mux, s.handleFinalization)
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s), s.reads.respondWithIssuance)
+	registerHandler(s, mux, shardapi.GetValidIssuance, synchronizeRead[shardapi.ValidIssuanceRequest](s), respondOffLoop(&s.reads, state.ReadValidIssuance))
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s), s.reads.respondToIssuanceSearch)
 	registerHandler(s, mux, shardapi.ListOrigins, synchronizeRead[shardapi.OriginsRequest](s), s.reads.respondWithOrigins)
 	registerHandler(s, mux, shardapi.GetProgress, synchronizeAccountRead[shardapi.ProgressRequest](s), respondWith(s.readProgress))

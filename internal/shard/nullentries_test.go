@@ -46,3 +46,26 @@ func TestRecordsOfTheFirstReleaseAreComparedWithTheLog(t *testing.T) {
 	f.environment.Run(time.Minute)
 	checkRecords("unverified", "null", "verified", "verified")
 }
+
+func TestValidIssuanceNeedsAValidOrderWithItsSerial(t *testing.T) {
+	f := newFixture(t)
+	f.withholdsOutcomes = true
+	valid, revoked := f.createReadyOrder("valid.test"), f.createReadyOrder("revoked.test")
+	f.finalize(valid, "key")
+	f.finalize(revoked, "key")
+	f.environment.Run(time.Second)
+	checkRecord := func(sequence, index uint64, expected bool) {
+		t.Helper()
+		request := &shardapi.ValidIssuanceRequest{Position: shardapi.Position{Sequence: sequence}, Serial: mtc.NewSerial(1, index)}
+		if reply := call(f, shardapi.GetValidIssuance, request); (reply.Issuance != nil) != expected {
+			t.Errorf("the reply for sequence number %d and index %d is %+v, expected a record: %t", sequence, index, reply, expected)
+		}
+	}
+	checkRecord(0, 0, false)
+	f.leaves[1], f.withholdsOutcomes = mtc.Hash{}, false
+	f.environment.Run(time.Second)
+	checkRecord(0, 0, true)
+	checkRecord(0, 1, false)
+	checkRecord(1, 1, false)
+	checkRecord(2, 2, false)
+}

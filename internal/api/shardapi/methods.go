@@ -9,10 +9,16 @@ import (
 )
 
 //msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest LeaderTime AwaitRequest
-//msgp:vartuple SerialRequest IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
+//msgp:vartuple SerialRequest ValidIssuanceRequest IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
 
 // MaxWait is the longest time for which a shard delays a reply until the order is certified, or a check has its result.
 const MaxWait = 2 * time.Second
+
+// ValidIssuanceRequest asks for the issuance record at Position, provided that its order is valid and has Serial.
+type ValidIssuanceRequest struct {
+	Position Position
+	Serial   mtc.Serial
+}
 
 // SerialRequest names a certified entry.
 type SerialRequest struct {
@@ -182,6 +188,7 @@ var (
 	FinalizeOrder    = rpc.NewMethod[FinalizeRequest, OrderReply](414, "shard.FinalizeOrder", rpc.RoleFrontend)
 	FindIssuance     = rpc.NewMethod[SerialRequest, IssuanceReply](425, "shard.FindIssuance", rpc.RoleFrontend)
 	GetIssuance      = rpc.NewMethod[Position, IssuanceReply](415, "shard.GetIssuance", rpc.RoleFrontend, rpc.RoleSequencer)
+	GetValidIssuance = rpc.NewMethod[ValidIssuanceRequest, IssuanceReply](426, "shard.GetValidIssuance", rpc.RoleFrontend)
 	ListOrders       = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
 	GetControl       = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
 	ClaimReplacement = rpc.NewMethod[ReplacementClaim, ReplacementReply](418, "shard.ClaimReplacement", rpc.RoleFrontend)

@@ -28,7 +28,7 @@ const (
 var ErrLocatorMismatch = errors.New("the locator does not match the order")
 
 // Locator is the part of a landmark-relative certificate's URL that saves the read of its order (journal/landmark-downloads.md).
-// A client can forge it. It then learns whether a landmark covers a serial number, and obtains its own logged entries. Both are public.
+// A client can forge it. It then learns only whether a landmark covers a serial number, which is public.
 type Locator struct {
 	Order    shardapi.OrderID
 	Serial   mtc.Serial
@@ -87,7 +87,7 @@ func (a *Assembler) fetchLandmarkProof(ctx *call.Context, ca *cluster.Issuer, se
 }
 
 // BuildFromLocator is BuildLandmarkRelative for the certificate of owner that locator claims to name. It calls the shard only once
-// the landmark exists, and then for one record. While isShardCongested, it returns congestionDelay instead.
+// the landmark exists, and then without reading the whole order. While isShardCongested, it returns congestionDelay instead.
 func (a *Assembler) BuildFromLocator(
 	ctx *call.Context, owner shardapi.AccountID, locator *Locator, isShardCongested bool, congestionDelay Delay,
 ) (Certificate, Delay, error) {
@@ -103,7 +103,7 @@ func (a *Assembler) BuildFromLocator(
 	if isShardCongested {
 		return Certificate{}, congestionDelay, nil
 	}
-	reply, err := shardapi.GetIssuance.Call(shard, &locator.Position, ctx.GetTimeout())
+	reply, err := shardapi.GetValidIssuance.Call(shard, &shardapi.ValidIssuanceRequest{Position: locator.Position, Serial: locator.Serial}, ctx.GetTimeout())
 	if err != nil {
 		return Certificate{}, Delay{}, err
 	}

@@ -122,6 +122,25 @@ func ReadValidOrder(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.O
 	return &shardapi.OrderReply{State: state, Issuance: issuance}, nil
 }
 
+// ReadValidIssuance is ReadValidOrder without the order, whose parts take a scan. Its reply is empty unless the order is valid.
+func ReadValidIssuance(reader writebuffer.Reader, request *shardapi.ValidIssuanceRequest) (*shardapi.IssuanceReply, error) {
+	position, reply := request.Position, new(shardapi.IssuanceReply)
+	certified, err := findSpan(reader, position)
+	if err != nil || !certified.contains(position.Sequence) || certified.GetSerial(position.Sequence) != request.Serial {
+		return reply, err
+	}
+	issuance, err := GetIssuance(reader, position)
+	if issuance == nil {
+		return reply, err
+	}
+	// As in ReadValidOrder, this read follows that of the span.
+	finalization, err := getRecord[shardapi.Finalization](reader, makeOrderKey(issuance.Order, partFinalization))
+	if finalization != nil && finalization.Stage == shardapi.FinalizationSequenced && finalization.Position == position {
+		reply.Issuance = issuance
+	}
+	return reply, err
+}
+
 func (t *OrderTable) DescribeAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
 	stored, err := t.getAuthorization(reader, id)
 	if stored == nil {
