@@ -258,3 +258,14 @@ func TestLeaderSealsOnlyAConfirmedRoot(t *testing.T) {
 	waitForReplicas(cluster, 2)
 	cluster.CheckCertificates(shard.Orders...)
 }
+
+func TestReplyWithoutOutcomesHasTheNextSequence(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	shard.Submit(shard.Finalize(2))
+	reply := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 1}, sequencertest.Timeout))
+	if len(reply.Spans) > 0 || reply.NextSequence != 3 {
+		t.Errorf("the reply is %+v, expected only the next sequence number 3", reply)
+	}
+}

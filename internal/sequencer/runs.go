@@ -161,7 +161,11 @@ func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedReques
 		return err != nil || len(outcomes) > 0
 	}, func(bool) {
 		if err != nil || len(outcomes) == 0 {
-			reply(&sequencerapi.AwaitCertifiedReply{}, err)
+			result := new(sequencerapi.AwaitCertifiedReply)
+			if err == nil {
+				result.NextSequence, err = state.ReadNextSequence(l.replica.State(), id)
+			}
+			reply(result, err)
 			return
 		}
 		logs := make([]*logstore.Log, len(outcomes))

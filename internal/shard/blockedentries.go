@@ -92,7 +92,7 @@ func (s *Shard) respondWithBlockedEntry(request *shardapi.BlockedEntryRequest, r
 	loggedEnds := make(map[uint16]uint64) // by epoch
 	if request.SkipsLogged && s.leader != nil {
 		for _, submitter := range s.leader.submitters {
-			// Without hasNext the sequencer may have lost these entries, but they would be sent again under the rules.
+			// The sequencer may lose these entries, but they would be sent again under the rules.
 			loggedEnds[submitter.next.Epoch] = max(loggedEnds[submitter.next.Epoch], submitter.next.Sequence)
 		}
 	}

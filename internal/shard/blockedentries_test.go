@@ -134,18 +134,22 @@ func TestSearchForABlockedEntryCanSkipOnlyThoseThatAreLogged(t *testing.T) {
 }
 
 // `incident create` waits until LoggedCount has reached FinalizedCount.
-func TestKnownIssueLoggedEntryCountsAsBacklogDuringAMirrorOutage(t *testing.T) {
+func TestProgressCountsLoggedEntriesDuringAMirrorOutage(t *testing.T) {
 	f := newFixture(t)
 	f.withholdsOutcomes = true
 	f.finalizeWithRealEntry("site.test", mtc.Hash{})
-	for len(f.leaves) == 0 {
-		f.environment.Run(time.Millisecond)
-	}
+	f.environment.RunUntil(time.Minute, func() bool { return len(f.leaves) > 0 })
 	f.stalled = true
-	f.environment.Run(15 * time.Second)
-	var violation error
-	if progress := testutil.Must(f.shard.readProgress(&shardapi.ProgressRequest{})); progress.LoggedCount != progress.FinalizedCount {
-		violation = fmt.Errorf("%d of %d entries count as logged", progress.LoggedCount, progress.FinalizedCount)
+	f.finalizeWithRealEntry("unlogged.test", mtc.Hash{})
+	checkLoggedCount := func(state string, expected uint64) {
+		f.environment.Run(15 * time.Second)
+		if progress := testutil.Must(f.shard.readProgress(&shardapi.ProgressRequest{})); progress.LoggedCount != expected {
+			t.Errorf("%s, %d of %d entries count as logged, expected %d", state, progress.LoggedCount, progress.FinalizedCount, expected)
+		}
 	}
-	testutil.ExpectFailure(t, violation, "0 of 1 entries count as logged")
+	checkLoggedCount("during the outage", 1)
+	f.restartShard()
+	checkLoggedCount("after a restart of the shard", 1)
+	f.leaves = nil
+	checkLoggedCount("after a rollback of the sequencer", 0)
 }

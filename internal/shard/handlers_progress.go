@@ -12,7 +12,7 @@ func (s *Shard) readProgress(request *shardapi.ProgressRequest) (*shardapi.Progr
 	progress.LoggedCount = progress.CertifiedCount
 	if l := s.leader; l != nil && uint(request.CAIndex) < uint(len(l.submitters)) {
 		submitter, backlog := l.submitters[request.CAIndex], s.state.Streams.FindBacklog(request.CAIndex)
-		if submitter.hasNext && submitter.next.Epoch == backlog.Epoch {
+		if submitter.next.Epoch == backlog.Epoch {
 			progress.LoggedCount += min(max(submitter.next.Sequence, backlog.Certified), backlog.Next) - backlog.Certified
 		}
 	}

@@ -126,7 +126,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(max(f.linkIdleTime-loop.Monotonic(), 0)+250*time.Millisecond, func() {
 			if f.withholdsOutcomes {
-				reply(&sequencerapi.AwaitCertifiedReply{}, f.outcomeError)
+				reply(&sequencerapi.AwaitCertifiedReply{NextSequence: uint64(len(f.leaves))}, f.outcomeError)
 				return
 			}
 			first, end := request.FirstSequence, uint64(len(f.leaves))

@@ -37,7 +37,8 @@ type submitter struct {
 	// ruleWaitEnd is the monotonic time until which old entries wait for a probe, or 0; see mustWaitForRules.
 	ruleWaitEnd          time.Duration
 	submitting, awaiting bool
-	// next is the first entry that the sequencer is not known to have, if hasNext is set.
+	// next is the first entry that the sequencer did not have at its last report. Unless hasNext is set, the next run starts at the
+	// certified position instead, so that a rejection shows a stall.
 	next    shardapi.Position
 	hasNext bool
 	// maxByteCount ends the next run.
@@ -199,7 +200,12 @@ func (s *submitter) awaitOutcome() {
 			finish(retryDelay)
 			return
 		}
-		s.after(0, func() { s.recordOutcome(backlog.Epoch, reply.Spans, finish) })
+		s.after(0, func() {
+			if len(reply.Spans) == 0 {
+				s.next, s.hasNext = shardapi.Position{Epoch: backlog.Epoch, Sequence: reply.NextSequence}, false
+			}
+			s.recordOutcome(backlog.Epoch, reply.Spans, finish)
+		})
 	})
 }
 

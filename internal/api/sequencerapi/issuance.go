@@ -91,6 +91,8 @@ type AwaitCertifiedRequest struct {
 // AwaitCertifiedReply contains spans with consecutive sequence numbers from FirstSequence.
 type AwaitCertifiedReply struct {
 	Spans []Span
+	// NextSequence is as in SubmitReply, and set only without Spans. Unlike that reply, it is available while runs are rejected.
+	NextSequence uint64
 }
 
 // Span is the outcome of entries with consecutive sequence and serial numbers. An order is valid

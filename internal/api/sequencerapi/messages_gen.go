@@ -573,8 +573,8 @@ func (z *AccountsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		o, err = z.Spans[za0001].MarshalMsg(o)
@@ -583,6 +583,7 @@ func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.NextSequence)
 	return
 }
 
@@ -616,6 +617,14 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NextSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -634,6 +643,7 @@ func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

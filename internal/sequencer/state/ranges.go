@@ -60,6 +60,15 @@ type Outcome struct {
 	Revoked   []mtc.Serial
 }
 
+// ReadNextSequence returns the first sequence number of a stream that no committed run has used.
+func ReadNextSequence(database pebble.Reader, id StreamID) (uint64, error) {
+	mark, err := readRecord[stream](database, makeStreamKey(id))
+	if err != nil {
+		return 0, err
+	}
+	return mark.NextSequence, nil
+}
+
 // IsSequenceMapped reports whether a sequence number of a stream has a serial number.
 func IsSequenceMapped(database pebble.Reader, id StreamID, sequence uint64) (isMapped bool, err error) {
 	err = visitSequenceRanges(database, id, sequence, func(found *sequencerapi.IndexRange) bool {

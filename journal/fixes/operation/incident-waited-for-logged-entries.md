@@ -5,7 +5,7 @@
 
 **Cause.** A shard forgets an acknowledgment when its poll for the outcome returns nothing, because a restored sequencer may have lost the entry. It then sends the run again, which the sequencer rejects while the mirrors are down.
 
-**Open.** Acknowledging a repeated run during the outage would hide the stall from the shard, which measures it by rejected runs. The empty reply could instead state the stream's next sequence number, for `GetProgress` alone.
-That is a trailing field, so it needs no new protocol version. It was not built.
+**Fix.** A reply without outcomes states the stream's next sequence number, in a trailing field. The shard reports its progress from that, and still repeats the run. Acknowledging that run instead would have hidden
+the stall from the shard, which measures it by rejected runs. A new leader of the shard learns the number too, so `block` no longer fails for logged entries after a failover during the outage.
 
-**Test.** `TestKnownIssueLoggedEntryCountsAsBacklogDuringAMirrorOutage`.
+**Test.** `TestProgressCountsLoggedEntriesDuringAMirrorOutage`, `TestReplyWithoutOutcomesHasTheNextSequence`.
