@@ -210,6 +210,17 @@ func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, c
 			response, err = c.Post(ctx, account, order.Finalize, request, &order.Order)
 		}
 	}
+	return c.waitForOrder(ctx, account, order, response, err)
+}
+
+// ResumeFinalization reads an order that was finalized earlier, and waits until it is valid.
+func (c *Client) ResumeFinalization(ctx context.Context, account *Account, order *Order) error {
+	response, err := c.Post(ctx, account, order.URL, nil, &order.Order)
+	return c.waitForOrder(ctx, account, order, response, err)
+}
+
+// waitForOrder polls while order is processing. response and err are the results of the last request for it.
+func (c *Client) waitForOrder(ctx context.Context, account *Account, order *Order, response *Response, err error) error {
 	for err == nil && order.Status == acme.StatusProcessing {
 		order.WasPolled = true
 		response, err = c.pollAgain(ctx, account, order.URL, response, &order.Order)

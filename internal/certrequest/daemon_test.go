@@ -3,6 +3,7 @@ package certrequest
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"encoding/json/v2"
 	"errors"
@@ -299,6 +300,58 @@ func TestCertificateThatWasNotSavedIsNotOrderedAgain(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if testutil.Must(r.loadLeaf(StandaloneFile)).Equal(revoked) || orderCount.Load() != 2 {
 		t.Errorf("%d certificates were ordered, expected the first and one saved renewal", orderCount.Load())
+	}
+}
+
+// Each attempt ends when the client reports a retry, which stands for its timeout.
+func TestOrderThatIsProcessingAtTheTimeoutIsResumed(t *testing.T) {
+	const unavailable = "unavailable"
+	for laterStatus, expectedCount := range map[string]int64{"processing": 1, "invalid": 2, unavailable: 2} {
+		var orderCount, pollCount atomic.Int64
+		var status atomic.Value // of the first order; empty for its real one
+		counter := countFinalizations(&orderCount)
+		config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			isFinalization := strings.Contains(request.URL.Path, "finalize")
+			if !isFinalization && !strings.Contains(request.URL.Path, "my-order") || status.Load() == "" {
+				counter(writer, request, next)
+				return
+			}
+			recorder := httptest.NewRecorder()
+			counter(recorder, request, next)
+			maps.Copy(writer.Header(), recorder.Header())
+			writer.Header().Set("Retry-After", "1")
+			switch {
+			case recorder.Code != http.StatusOK || orderCount.Load() != 1:
+				writer.WriteHeader(recorder.Code)
+				fmt.Fprint(writer, recorder.Body)
+			case status.Load() == unavailable || pollCount.Add(1) > 1:
+				writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, unavailable)
+			default:
+				fmt.Fprintf(writer, `{"status": %q}`, status.Load())
+			}
+		})
+		r := newRequester(config)
+		runAttempt := func(reportedStatus string) error {
+			status.Store(reportedStatus)
+			pollCount.Store(0)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			r.client.OnRetry = func(err error, _ time.Duration) {
+				if strings.Contains(err.Error(), unavailable) {
+					cancel()
+				}
+			}
+			_, _, err := r.updateCertificate(ctx)
+			return err
+		}
+		if runAttempt("processing") == nil || (runAttempt(laterStatus) == nil) != (laterStatus == "invalid") {
+			t.Fatalf("%s: only an invalid order should have been replaced within the attempt", laterStatus)
+		}
+		testutil.RequireNoError(t, runAttempt(""))
+		if orderCount.Load() != expectedCount {
+			t.Errorf("%s: %d orders were finalized, expected %d", laterStatus, orderCount.Load(), expectedCount)
+		}
+		testutil.Must(tls.LoadX509KeyPair(r.findPath(StandaloneFile), r.findPath(KeyFile)))
 	}
 }
 

@@ -20,8 +20,8 @@ import (
 // acceptedMediaTypes prefers the form with trust anchor IDs, by which a TLS server selects a certificate.
 const acceptedMediaTypes = acme.MediaTypeChainWithProperties + ", " + acme.MediaTypeChain + ";q=0.5"
 
-// unsavedOrder is a valid order. After a failure to download, verify or save its certificate, a daemon tries that again
-// instead of ordering another one, which would fail alike and use up the CA's rate limit.
+// unsavedOrder is a valid order, or one that was processing at the timeout. After a failure to await, download, verify or save its certificate,
+// a daemon tries that again instead of ordering another one, which would fail alike and use up the CA's rate limit.
 type unsavedOrder struct {
 	*acmeclient.Order
 	// key is that of the certificate, and loadedKey the result of loadCertificateKey before the order.
@@ -40,6 +40,11 @@ func (u *unsavedOrder) isUsable(loadedKey certificateKey) bool {
 
 // obtainCertificate saves the certificate of r.unsaved, or else of a new order.
 func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
+	if r.unsaved.isUsable(r.key) && r.unsaved.Status == acme.StatusProcessing {
+		if err := r.resumeFinalization(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.unsaved.isUsable(r.key) {
 		r.key, r.unsaved.isResumed = r.unsaved.key, true
 	} else if err := r.completeOrder(ctx, saved); err != nil {
@@ -74,7 +79,30 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	return r.saveDownload(download, leaf, saved)
 }
 
-// completeOrder creates, validates and finalizes an order, and sets r.unsaved.
+// resumeFinalization waits until r.unsaved is valid. It discards an order that has failed or that the CA does not report as
+// processing, because another one may succeed, as when only the shard of this one is down.
+func (r *requester) resumeFinalization(ctx context.Context) error {
+	order := r.unsaved.Order
+	order.Status, r.client.Retry = "", true
+	err := r.client.ResumeFinalization(ctx, r.account, order)
+	switch {
+	case err == nil:
+		r.unsaved.discardTime = r.computeDiscardTime()
+	case order.Status != acme.StatusProcessing || ctx.Err() == nil && !isTransient(err):
+		if r.unsaved = nil; ctx.Err() == nil {
+			fmt.Fprintf(r.Output, "Ordering again: %v\n", err)
+			r.client.Retry = !r.isDaemon
+			return nil
+		}
+	}
+	return err
+}
+
+func (r *requester) computeDiscardTime() time.Time {
+	return time.Now().Add(max(minRenewalInterval, r.CheckInterval))
+}
+
+// completeOrder creates, validates and finalizes an order. It sets r.unsaved, also if the order is still processing.
 func (r *requester) completeOrder(ctx context.Context, saved assessment) error {
 	if computeRemainingTime(r.earliestRenewal) > 0 {
 		return fmt.Errorf("%s has no usable certificate, but the last order was so recent that the next waits until %s",
@@ -115,15 +143,19 @@ func (r *requester) completeOrder(ctx context.Context, saved assessment) error {
 			err = r.finalizeOrder(ctx, order, &template) // RFC 8555, Section 7.4 leaves the order ready.
 		}
 	}
+	unsaved := &unsavedOrder{Order: order, key: r.key, loadedKey: loadedKey, isResumed: wasFinalized, discardTime: r.computeDiscardTime()}
 	if err != nil {
+		if order.Status == acme.StatusProcessing {
+			if r.unsaved = unsaved; order.Expires.After(unsaved.discardTime) {
+				unsaved.discardTime = order.Expires
+			}
+		}
 		return err
 	}
 	if !wasFinalized {
 		r.earliestRenewal = time.Now().Add(min(minRenewalInterval, r.CheckInterval))
 	}
-	r.unsaved = &unsavedOrder{
-		Order: order, key: r.key, loadedKey: loadedKey, isResumed: wasFinalized, discardTime: time.Now().Add(max(minRenewalInterval, r.CheckInterval)),
-	}
+	r.unsaved = unsaved
 	return nil
 }
 

@@ -68,7 +68,7 @@ type requester struct {
 	hasCertificate bool
 	// earliestRenewal keeps a daemon from ordering in a loop when every new certificate is due or unusable at once.
 	earliestRenewal time.Time
-	// unsaved is the last order, if it is valid but its certificate was not saved. Otherwise it is nil.
+	// unsaved is the last order, if it is valid or processing, and its certificate was not saved. Otherwise it is nil.
 	unsaved *unsavedOrder
 }
 

@@ -1,0 +1,12 @@
+# The daemon abandoned orders that were processing
+
+**Found by** an independent test of the clients (model-labelled). Three mirrors were paused for longer than five times `--timeout`. A new proxy then had five certificates in the log, none saved, and got 429 for 4.8 hours.
+
+**Cause.** The daemon remembered an order only once it was valid. Each timeout dropped the order and its new key, and the next attempt finalized another.
+
+**Fix.** It also remembers an order that is `processing`, until that expires, and polls it in the next attempt. It orders again if the order fails, or if a whole attempt never sees it as `processing`.
+Keeping the order in that case too would stop a renewal for the whole outage of its shard, although a new order goes to another one.
+
+**Limit.** The order and a new key are only in memory, so a restart or a run without `--daemon` orders again.
+
+**Test.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`.
