@@ -23,7 +23,7 @@ The first version set the option after every write. On loopback, where a packet 
 
 A request with `Connection: close` makes the site send a FIN directly after its response. The CA's reset follows only at the next tick, so a nearby site also repeats that FIN, which is then acknowledged at once.
 A first attempt now omits the field, as curl and browsers do, and a site that keeps the connection open gets the reset alone. A site that closes anyway, such as certbot's own server, sends as many packets as before.
-A server that sends no length and closes only on request passes in the retry, 10 s later.
+A response without a length [needs a half-close](fixes/validation/response-without-a-length-waited.md).
 
 With the generator's sites, which all keep their connections open, a renewal's packets with sites fell from 12.3, 12.4 and 13.3 in three captures to 9.1 in one.
 

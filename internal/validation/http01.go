@@ -35,6 +35,8 @@ type httpResponse struct {
 	location string
 	coding   string // Content-Encoding
 	body     string // read only with status 200; at most maxBodySize+1 bytes
+	// isHalfClosed means that the CA has ended its output to make the site end body, which the site may have truncated instead.
+	isHalfClosed bool
 }
 
 // validateHTTP performs http-01 (RFC 8555, Section 8.3; Baseline Requirements, Section 3.2.2.4.19).
@@ -53,6 +55,9 @@ func (c *check) validateHTTP(request *Request) *acme.Problem {
 			return problem
 		}
 		if !isPermittedRedirect(response.status) {
+			if response.isHalfClosed && (response.coding != "" || strings.HasPrefix(request.KeyAuthorization, response.body)) {
+				c.attempt.isInconclusive = true
+			}
 			return checkChallengeResponse(describeURL(target), response, request.KeyAuthorization)
 		}
 		if redirectCount == maxRedirectCount {
@@ -182,6 +187,7 @@ func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem
 	c.evidence.Connections = append(c.evidence.Connections, record)
 
 	var stream net.Conn = conn
+	closer, _ := conn.Conn.(halfCloser)
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
 		client, err := c.startTLS(conn, host)
@@ -189,23 +195,25 @@ func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem
 			return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 		}
 		defer client.Close()
-		stream = client
+		stream, closer = client, nil
 	}
-	response, err := c.exchangeHTTP(stream, target)
+	response, err := c.exchangeHTTP(stream, closer, target)
 	if err != nil {
 		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 	}
 	return response, nil
 }
 
+type halfCloser interface{ CloseWrite() error }
+
 // exchangeHTTP requires a target that url.Parse accepted, which excludes control characters.
 //
 // The first attempt leaves the closing to the CA, whose reset takes fewer packets than the site's FIN before it (journal/frontend-packets.md).
-// A retry also suits a server that sends no length, and closes only on request.
-func (c *check) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
+// A site that then sends no length may wait for another request, so closer ends the output. Without a closer, the request asks the site to close.
+func (c *check) exchangeHTTP(stream io.ReadWriter, closer halfCloser, target *url.URL) (httpResponse, error) {
 	var connectionField string
-	if c.isRetry || time.Until(c.deadline) < c.config.ResponseTimeout+minStepTimeout { // A timeout would leave no time for a retry.
-		connectionField = "Connection: close\r\n"
+	if closer == nil || c.isRetry || time.Until(c.deadline) < c.config.ResponseTimeout+minStepTimeout { // A timeout would leave no time for a retry.
+		connectionField, closer = "Connection: close\r\n", nil
 	}
 	request := "GET " + target.RequestURI() + " HTTP/1.1\r\nHost: " + target.Host +
 		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\n" + connectionField + "\r\n"
@@ -216,14 +224,18 @@ func (c *check) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpRespons
 	reader := c.readers.Get().(*bufio.Reader)
 	defer c.readers.Put(reader)
 	reader.Reset(limited)
-	response, err := readResponse(reader)
+	response, err := readResponse(reader, closer)
 	if limited.N == 0 {
 		return httpResponse{}, fmt.Errorf("the response has more than %d bytes", maxResponseSize)
+	}
+	if err != nil && response.isHalfClosed {
+		c.attempt.isInconclusive = true
 	}
 	return response, err
 }
 
-func readResponse(reader *bufio.Reader) (httpResponse, error) {
+// readResponse uses closer, unless that is nil, for a body that ends with the connection (RFC 9112, Section 6.3).
+func readResponse(reader *bufio.Reader, closer halfCloser) (httpResponse, error) {
 	for {
 		response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // The caller closes the connection.
 		if err != nil {
@@ -238,6 +250,9 @@ func readResponse(reader *bufio.Reader) (httpResponse, error) {
 		}
 		if result.status != http.StatusOK {
 			return result, nil
+		}
+		if closer != nil && response.ContentLength < 0 && len(response.TransferEncoding) == 0 {
+			result.isHalfClosed = closer.CloseWrite() == nil
 		}
 		body, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize+1))
 		result.body, result.coding = string(body), response.Header.Get("Content-Encoding")

@@ -231,6 +231,42 @@ func TestOnlyALastHTTPAttemptAsksTheSiteToClose(t *testing.T) {
 	}
 }
 
+// The site sends its body in two parts, and closes on request or at the end of its input.
+func TestHTTPResponseWithoutALengthNeedsNoTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		body          string
+		isTruncating  bool
+		expected      acme.ProblemType
+		expectedCount int64
+	}{
+		"correct":                           {testKeyAuthorization, false, "", 1},
+		"extra text":                        {testKeyAuthorization + "x", false, acme.Unauthorized, 1},
+		"truncated at the end of the input": {testKeyAuthorization, true, "", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var requestCount atomic.Int64
+			port := serveConnections(t, func(conn net.Conn) {
+				request, err := http.ReadRequest(bufio.NewReader(conn))
+				if err != nil {
+					return
+				}
+				requestCount.Add(1)
+				_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n"+test.body[:10])
+				if request.Close || !test.isTruncating {
+					_, _ = io.WriteString(conn, test.body[10:])
+				}
+				if !request.Close {
+					_, _ = io.Copy(io.Discard, conn)
+				}
+			})
+			_, problem := newFixture(t, Config{HTTPPort: port, RetryPeriod: DefaultRetryPeriod}).validate(acme.ChallengeHTTP01, "a.test")
+			if checkProblem(t, problem, test.expected, ""); requestCount.Load() != test.expectedCount {
+				t.Errorf("the site got %d requests, expected %d", requestCount.Load(), test.expectedCount)
+			}
+		})
+	}
+}
+
 // Without Accept-Encoding a server may choose any coding (RFC 9110, Section 12.5.3).
 func TestHTTPRequestExcludesCompression(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
