@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -178,4 +180,46 @@ func TestBlockFailsWhileAnEntryThatItBlocksIsOnItsWayToTheSequencer(t *testing.T
 	close(resumed)
 	node.waitForOrder(order, acme.StatusValid)
 	testutil.RequireNoError(t, block("bank.test"))
+}
+
+func TestBlockDoesNotWaitForAnEntryThatIsLogged(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	sequencer := &interceptor{Caller: rpc.LocalCaller{Mux: newFakeSequencer(), Role: rpc.RoleShard}}
+	shard := &interceptor{Caller: startShard(t, 0, sequencer)}
+	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{shard} })
+	resumed := make(chan struct{})
+	defer close(resumed)
+	sequencer.interceptOnce(sequencerapi.AwaitCertified.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		<-resumed
+		return forward()
+	})
+	owner, rules := node.registerAccount(generateKey()), []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: "bank.test"}}
+	testutil.RequireNoError(t, node.finalize(owner, node.prepareOrder(owner, "www.bank.test"), generateKey()))
+	testutil.WaitUntil(t, time.Minute, func() error {
+		undecided, err := shardapi.FindBlockedEntry.Call(shard, &shardapi.BlockedEntryRequest{Rules: rules}, time.Minute)
+		unlogged, unloggedErr := shardapi.FindBlockedEntry.Call(shard, &shardapi.BlockedEntryRequest{Rules: rules, SkipsLogged: true}, time.Minute)
+		if err = errors.Join(err, unloggedErr); err == nil && (undecided.Order == nil || unlogged.Order != nil) {
+			return errors.New("the sequencer has not acknowledged the entry")
+		}
+		return err
+	})
+	shard.interceptOnce(shardapi.FindBlockedEntry.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		encoded, err := forward()
+		if err == nil && testutil.Must(rpc.Decode[shardapi.BlockedEntryReply](encoded)).Order != nil {
+			return nil, errors.New("the command waits for the logged entry")
+		}
+		return encoded, err
+	})
+	_, err := node.operator.changeRules(t.Context(), &RuleChange{Rules: rules})
+	testutil.RequireNoError(t, err)
+}
+
+func TestBlockFailsOnAFrontendThatLacksAShard(t *testing.T) {
+	node, _ := startConfiguredNodes(t, 1, func(config *Config, _ []rpc.Caller) {
+		config.FetchTopology = func() (*nodeapi.Topology, error) { return &nodeapi.Topology{OrderShardCount: 2}, nil }
+	})
+	_, err := node.operator.changeRules(t.Context(), &RuleChange{Rules: []shardapi.Rule{{Kind: shardapi.RuleBlockedName, Subject: "bank.test"}}})
+	if message := fmt.Sprint(err); !strings.Contains(message, "the block is stored") || !strings.Contains(message, "shard-2 receives orders") {
+		t.Errorf("the error is %v, expected one that names the missing shard", err)
+	}
 }

@@ -182,6 +182,7 @@ func (v *View) ChangeRules(ctx context.Context, change func([]shardapi.Rule) ([]
 // earlier, so it waits up to RuleTimeout for the outcome of each that the sequencer has not acknowledged, and then for no more than that acknowledgment.
 func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) error {
 	deadline := time.Now().Add(RuleTimeout)
+	confirmationErr := v.ConfirmShardCount(v.countRuleShards(v.Load())) // A shard that this frontend lacks may have a backlog too.
 	err := v.callRuleShards(func(shard rpc.Caller) error {
 		request := &shardapi.BlockedEntryRequest{Rules: rules, SkipsLogged: true}
 		for ctx.Err() == nil {
@@ -201,7 +202,7 @@ func (v *View) WaitForBlockedOrders(ctx context.Context, rules []shardapi.Rule) 
 		}
 		return ctx.Err()
 	})
-	if err != nil {
+	if err := errors.Join(confirmationErr, err); err != nil {
 		return fmt.Errorf("the block is stored and applies to later orders, but an order that was finalized before it may still be logged; "+
 			"repeat the command until it succeeds, and then search for certificates to revoke: %w", err)
 	}

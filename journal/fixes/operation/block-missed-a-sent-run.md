@@ -21,4 +21,4 @@ incident that is created later in such an outage.
 **Cost.** During an outage of the sequencer or the mirrors, `block` exits with 1 if the backlog has a blocked entry without an acknowledgment, even one that was never sent: a new leader cannot know that. Each `block` reads the
 backlogs once, in pages of 8,192 entries.
 
-**Tests.** `TestBlockFailsWhileAnEntryThatItBlocksIsOnItsWayToTheSequencer`, `TestBlockedEntryOnItsWayToTheSequencerIsReportedUntilItsOutcome`, `TestSearchForABlockedEntryCanSkipOnlyThoseThatAreLogged`.
+**Tests.** `TestBlockFailsWhileAnEntryThatItBlocksIsOnItsWayToTheSequencer`, `TestBlockedEntryOnItsWayToTheSequencerIsReportedUntilItsOutcome`, `TestSearchForABlockedEntryCanSkipOnlyThoseThatAreLogged`, `TestBlockDoesNotWaitForAnEntryThatIsLogged`.
