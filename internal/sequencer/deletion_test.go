@@ -139,6 +139,30 @@ func TestCRLRejectsCertificatesWhoseRevocationsAreDeleted(t *testing.T) {
 	}
 }
 
+func TestRestoreKeepsTheDeletionOfRevocations(t *testing.T) {
+	for name, isLogClosed := range map[string]bool{"current log": false, "closed log": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startDeletionCluster(t)
+			if isLogClosed {
+				testutil.RequireNoError(t, moveToNextLog(c.Cluster, 1, false))
+				c.allocateLandmarks(deletionInterval)
+			}
+			rollBack := backUp(c.Replicas...)
+			revoke(t, c.Cluster, sequencerapi.RevokeRequest{Serial: c.valid.Serial})
+			c.runWithLandmarks(6*day, 6*day)
+			sequencertest.StopNodes(c.Replicas...)
+			rollBack()
+			recoverFromHalt(t, c.Cluster, "")
+			// Otherwise the search for blocked keys revokes expired certificates again, and corrected clocks make them valid.
+			if list := waitForRevocationList(t, c.Cluster, "has the next log", func(list *verify.RevocationList) bool {
+				return len(list.Expired) == int(c.shard.Orders[len(c.shard.Orders)-1].Serial.LogNumber())+1
+			}); !list.Expired.Contains(c.valid.Serial) {
+				t.Errorf("the list has the expired sizes %v, expected %v among them", list.Expired, c.valid.Serial)
+			}
+		})
+	}
+}
+
 func TestRunningTimeSurvivesRestartsAndChangesOfLeader(t *testing.T) {
 	c := startDeletionCluster(t)
 	c.runWithLandmarks(6 * day)

@@ -5182,8 +5182,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -5274,6 +5274,10 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsFirst)
 	o = msgp.AppendString(o, z.AcceptedHalt)
 	o = msgp.AppendBool(o, z.DefersAllKinds)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RevocationStarts)))
+	for za0004 := range z.RevocationStarts {
+		o = msgp.AppendUint64(o, z.RevocationStarts[za0004])
+	}
 	return
 }
 
@@ -5572,6 +5576,27 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevocationStarts")
+			return
+		}
+		if cap(z.RevocationStarts) >= int(zb0005) {
+			z.RevocationStarts = (z.RevocationStarts)[:zb0005]
+		} else {
+			z.RevocationStarts = make([]uint64, zb0005)
+		}
+		for za0004 := range z.RevocationStarts {
+			z.RevocationStarts[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevocationStarts", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5627,7 +5652,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Pruned.Reply.Msgsize() + z.Pruned.Published.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.AcceptedHalt) + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt) + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.AcceptedHalt) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RevocationStarts) * (msgp.Uint64Size))
 	return
 }
 

@@ -134,6 +134,8 @@ type RestoreStep struct {
 	AcceptedHalt string
 	// DefersAllKinds is set by the leader. Without it, as in the stored commands of earlier releases, only whole revocations and blocked keys are deferred.
 	DefersAllKinds bool
+	// RevocationStarts contains, by log number from 1, the index below which a reader may have deleted the revocations.
+	RevocationStarts []uint64
 }
 
 // PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.

@@ -48,6 +48,8 @@ type restore struct {
 	sourceReaders []rpc.Caller      // the readers that store the log; the first has the most events
 	published     sequencerapi.LogHead
 	nextEvent     sequencerapi.EventPosition
+	// revocationStarts is RestoreStep.RevocationStarts for sourceReaders.
+	revocationStarts []uint64
 	// largestSize is that of all mirrors and readers, of whatever history.
 	largestSize uint64
 
@@ -68,7 +70,7 @@ type mirrorCheckpoint struct {
 // It gives up what conflicts with the sequencer's sealed entries. Any other error leaves the sequencer halted.
 func (r *restore) closeLog(ctx context.Context) error {
 	closing := &sequencerapi.NextLogRequest{LogNumber: r.progress.LogNumber, Abandon: true, IsSalvaged: true, ShardCount: r.GetShardCount(), RestoreID: r.id}
-	err := runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents)
+	err := runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents, r.restoreDeletions)
 	if err == nil {
 		closing.SignedSize, err = r.findSignedSize()
 	} else if isConflict(err) {
@@ -420,6 +422,11 @@ func (r *restore) restoreHead(context.Context) error {
 	return r.commit(&sequencerapi.RestoreStep{Head: &sequencerapi.RestoredHead{
 		SealedSize: r.mirror.Size, SealedRoot: r.mirror.Root, SealedTimestamp: r.mirror.timestamp, Published: r.published,
 	}})
+}
+
+// restoreDeletions keeps the sequencer from taking the certificates whose revocations the readers have deleted for unrevoked ones.
+func (r *restore) restoreDeletions(context.Context) error {
+	return r.commit(&sequencerapi.RestoreStep{RevocationStarts: r.revocationStarts})
 }
 
 func (r *restore) restoreEvents(ctx context.Context) error {

@@ -23,6 +23,7 @@ const readerRetryDelay = 200 * time.Millisecond
 type readerState struct {
 	namedReader
 	published sequencerapi.LogHead
+	logs      []sequencerapi.LogHead // up to the restored one
 	nextEvent sequencerapi.EventPosition
 	differing *sequencerapi.Event // the sequencer's first event for whose position the reader has another
 }
@@ -61,7 +62,7 @@ func (r *restore) queryReaders(ctx context.Context) (states []readerState, err e
 		if len(head.Logs) < int(logNumber) {
 			continue
 		}
-		state := readerState{namedReader: reader, published: head.Logs[logNumber-1], nextEvent: min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))}
+		state := readerState{namedReader: reader, published: head.Logs[logNumber-1], logs: head.Logs[:logNumber], nextEvent: min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))}
 		r.largestSize = max(r.largestSize, state.published.Size)
 		if state.differing, err = r.findDifferingEvent(reader, min(state.nextEvent, r.progress.NextEvent)); err != nil {
 			return nil, fmt.Errorf("comparing the events of %s: %w", reader.name, err)
@@ -86,6 +87,7 @@ func (r *restore) selectReader(ctx context.Context) error {
 		}
 	}
 	r.sourceReaders, r.published, r.nextEvent = nil, sequencerapi.LogHead{}, 0
+	r.revocationStarts = make([]uint64, r.progress.LogNumber)
 	var selected readerState
 	for _, state := range states {
 		switch {
@@ -99,6 +101,9 @@ func (r *restore) selectReader(ctx context.Context) error {
 		}
 		if state.published.Size > r.published.Size { // The reader with the most events need not have the most records.
 			r.published = state.published
+		}
+		for index, log := range state.logs {
+			r.revocationStarts[index] = max(r.revocationStarts[index], log.GetRevocationStart())
 		}
 	}
 	for _, state := range states {

@@ -107,6 +107,12 @@ func (m restorer) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 	if err := m.skipExpiredBatches(step.ExpiredSize); err != nil {
 		return err
 	}
+	for index, start := range step.RevocationStarts[:min(len(step.RevocationStarts), len(m.Logs))] {
+		start = min(start, m.Logs[index].CertifiedSize)
+		if err := landmarkApplier(m).deleteRecords(batch, uint16(index+1), start, start); err != nil {
+			return err
+		}
+	}
 	if err := m.discardUncommitted(batch, step); err != nil || !step.HasLostLandmarks {
 		return err
 	}
