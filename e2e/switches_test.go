@@ -79,6 +79,7 @@ func TestNoSwitchSkipsACheck(t *testing.T) {
 		"setting standby":                   "it selects shards",
 		"setting floor_from_checkpoint":     "it selects the source of a mirror's floor",
 		"variable GOMAXPROCS":               "it sets the number of threads",
+		"variable GOGC":                     "it sets when the collector runs",
 		"variable GOMEMLIMIT":               "it sets when the collector runs",
 		"variable SUDO_USER":                "it names the operator in the audit trail",
 		"tag purego":                        "it selects another implementation of the same verification",

@@ -145,7 +145,9 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 		go n.followTopology(ctx, started.Replica)
 	}
 	if n.config.Role == config.RoleFrontend { // Its memory grows with the clients that wait.
-		tuning.LimitMemory(ctx, int64(n.config.GCHeadroomMiB)<<20)
+		ballastSize := int64(n.config.GCHeadroomMiB) << 20
+		tuning.LimitMemory(ctx, ballastSize)
+		go tuning.PaceHeapGrowth(ctx, ballastSize, n.logger)
 	}
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).

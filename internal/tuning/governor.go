@@ -144,7 +144,12 @@ func takeSamples(ctx context.Context, readCPUTime, measureDelay func() time.Dura
 
 // ReadCPUTime returns the user and system time of this process.
 func ReadCPUTime() time.Duration {
+	userTime, systemTime := readUserAndSystemTime()
+	return userTime + systemTime
+}
+
+func readUserAndSystemTime() (userTime, systemTime time.Duration) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
 }

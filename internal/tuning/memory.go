@@ -21,7 +21,7 @@ func LimitMemory(ctx context.Context, ballastSize int64) {
 	if os.Getenv("GOMEMLIMIT") != "" || ctx.Err() != nil {
 		return
 	}
-	debug.SetMemoryLimit(selectMemoryLimit(readUsedMemory(), ballastSize))
+	debug.SetMemoryLimit(selectMemoryLimit(readMemoryUsage().usedSize, ballastSize))
 	// The cleanup runs after the next collection. An object without pointers could share its block with a live one.
 	runtime.AddCleanup(new(*byte), func(ctx context.Context) { LimitMemory(ctx, ballastSize) }, ctx)
 }
@@ -33,13 +33,21 @@ func selectMemoryLimit(usedSize, ballastSize int64) int64 {
 	return ballastSize + max(memoryTarget, 2*ballastSize, residentSize+residentSize/minGrowthDivisor)
 }
 
-// readUsedMemory returns the memory of the runtime without the garbage and the free pages, as of the last collection.
-func readUsedMemory() int64 {
+// memoryUsage is the runtime's memory in bytes. Each size includes the ballast.
+type memoryUsage struct {
+	// mappedSize is all that the runtime has not released. usedSize excludes the free pages, and the garbage as of the last collection.
+	mappedSize, usedSize int64
+	// scannedSize is the live heap and the stacks, to which the collector's percentage applies.
+	scannedSize int64
+}
+
+func readMemoryUsage() memoryUsage {
 	samples := []metrics.Sample{
-		{Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/scan/stack:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
-	return getValue(0) + getValue(1) - getValue(2) - getValue(3) - getValue(4)
+	mappedSize, liveSize := getValue(0)-getValue(1), getValue(2)
+	return memoryUsage{mappedSize: mappedSize, usedSize: mappedSize + liveSize - getValue(3) - getValue(4), scannedSize: liveSize + getValue(5)}
 }
