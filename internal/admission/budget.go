@@ -23,6 +23,13 @@ const (
 	idleDelay = 4 * time.Millisecond
 	// growthFactor is the factor by which an idle CPU raises the budget in one tick.
 	growthFactor = 1.05
+	// A process that uses less than fullShare of its CPUs during a late tick is being denied CPU time. The rest may be the
+	// usual work of the kernel and of other processes (journal/severe-cpu-shortage.md).
+	fullShare = 0.5
+	// Admitting less does not shorten the pauses of a host, so a delay is weighted by the availability, but at least by minDelayWeight.
+	minDelayWeight = 1.0 / 3
+	// Above maxMeanShortage the process is starved.
+	maxMeanShortage = 0.4
 )
 
 // budget is the cost that a Controller admits per tick.
@@ -50,12 +57,28 @@ func (b *budget) refill(factor float64) {
 type cpuBudget struct {
 	budget
 	meanDelay time.Duration
+	// meanShortage is 1 minus the mean availability.
+	meanShortage float64
 }
 
-// renew starts a tick after one that was late by delay. target is the mean delay to aim at.
-func (b *cpuBudget) renew(delay, target time.Duration) {
+func (b *cpuBudget) isStarved() bool { return b.meanShortage > maxMeanShortage }
+
+// estimateAvailability returns the fraction of their usual time that cpuCount CPUs have given the process, which
+// has used cpuTime in a tick that was late by delay.
+func estimateAvailability(delay, cpuTime time.Duration, cpuCount int64) float64 {
+	if delay < tickInterval { // The process may have needed no more, and the kernel counts CPU time too coarsely.
+		return 1
+	}
+	return min(cpuTime.Seconds()/(fullShare*float64(cpuCount)*(tickInterval+delay).Seconds()), 1)
+}
+
+// renew starts a tick after one that was late by delay. target is the mean delay to aim at, and availability is from estimateAvailability.
+func (b *cpuBudget) renew(delay, target time.Duration, availability float64) {
 	elapsed := (tickInterval + delay).Seconds()
-	b.meanDelay += time.Duration(float64(min(delay, maxDelaySample)-b.meanDelay) * elapsed / (smoothingTime.Seconds() + elapsed))
+	sample := min(time.Duration(float64(delay)*max(availability, minDelayWeight)), maxDelaySample)
+	weight := elapsed / (smoothingTime.Seconds() + elapsed)
+	b.meanDelay += time.Duration(float64(sample-b.meanDelay) * weight)
+	b.meanShortage += (1 - availability - b.meanShortage) * weight
 	// In one second the size changes by the ratio of target to the mean delay.
 	factor := math.Pow(float64(target)/float64(max(b.meanDelay, idleDelay)), min(elapsed, 1))
 	switch {

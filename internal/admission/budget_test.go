@@ -9,7 +9,7 @@ import (
 func exhaustBudgets(controller *Controller, duration time.Duration) {
 	for range duration / tickInterval {
 		controller.cpu.balance = 0
-		controller.cpu.renew(0, targetDelay)
+		controller.cpu.renew(0, targetDelay, 1)
 	}
 }
 
@@ -24,9 +24,22 @@ func TestLoadRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
 
 func TestPunctualTicksRaiseTheBudgetDespiteAPause(t *testing.T) {
 	controller := NewController(32)
-	controller.cpu.renew(300*time.Millisecond, targetDelay)
+	controller.cpu.renew(300*time.Millisecond, targetDelay, 1)
 	exhaustBudgets(controller, 20*tickInterval)
 	if controller.cpu.size < 2*initialBudget {
 		t.Errorf("the budget is %v at a mean delay of %v, expected at least %v", controller.cpu.size, controller.cpu.meanDelay, 2*initialBudget)
+	}
+}
+
+// The host runs the process for 12 ms of every 100, so each tick is late, however little is admitted.
+func TestPausesOfTheHostDoNotShrinkTheBudget(t *testing.T) {
+	controller, now := NewController(testCPUCount), time.Unix(1e9, 0)
+	for range 100 {
+		now = now.Add(100 * time.Millisecond)
+		controller.cpu.balance = 0
+		controller.Tick(90*time.Millisecond, 5*time.Millisecond, now)
+	}
+	if controller.cpu.size < initialBudget {
+		t.Errorf("the budget is %v, expected at least %v", controller.cpu.size, initialBudget)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	reuseScore, minPoolScore, maxPoolScore = 4, 64, 4096
 	// minPooledRatePerCPU is the rate of handshakes, per second, that is admitted whatever the budget while one of a pool waits.
 	minPooledRatePerCPU = 256
+	// After a handshake has waited for lateHandshakeWait, a request that waited too could not get its response within 6 s.
+	lateHandshakeWait = 1500 * time.Millisecond
 )
 
 // Connection is what a Controller knows about a client's connection. The zero value is a new one. The controller's mutex guards the fields.
@@ -27,6 +29,16 @@ type Connection struct {
 	prepaidCost   time.Duration
 	prepaymentEnd time.Time
 	hasOrdered    bool
+	// isLate is set from a handshake that has waited for lateHandshakeWait until the first request.
+	isLate bool
+}
+
+// takeIsLate returns isLate and resets it. c may be nil.
+func (c *Connection) takeIsLate() (isLate bool) {
+	if c != nil {
+		isLate, c.isLate = c.isLate, false
+	}
+	return isLate
 }
 
 // poolTable recognizes the networks that reuse their connections.
@@ -51,12 +63,13 @@ func (t *poolTable) recordConnectionUse(work *Work, priorities *priorityTable) {
 
 // prepareHandshake completes item, a handshake of work that has to wait.
 func (t *poolTable) prepareHandshake(item *Item, work *Work, priorities *priorityTable, now time.Time) {
+	item.connection = work.Connection
 	switch {
 	case work.IsInCommonShare():
 	case t.scores[priorities.hashNetwork(work.Client)] >= minPoolScore:
 		t.lastHandshakeTime = now
 	case work.Connection != nil:
-		item.prepaying, item.cpuTime = work.Connection, work.Cost+prepaidOrderCost
+		item.isPrepaying, item.cpuTime = true, work.Cost+prepaidOrderCost
 	}
 }
 

@@ -107,14 +107,14 @@ func TestHandshakesOfAPoolContinueWithoutABudgetAndPrepayNothing(t *testing.T) {
 		}
 		for range 100 {
 			now = now.Add(tickInterval)
-			controller.Tick(0, now)
+			controller.Tick(0, 0, now)
 		}
 	}
 	if submitHandshakes(); admittedCount > 0 {
 		t.Fatalf("%d handshakes were admitted without a budget, expected none before a connection is reused", admittedCount)
 	}
 	now = now.Add(maxHandshakeWait)
-	controller.Tick(0, now)
+	controller.Tick(0, 0, now)
 	for range 20 {
 		controller.Submit(&Work{Client: pool, Cost: orderCost, IsOrder: true, Connection: reused}, ignoringWaiter{}, now)
 	}

@@ -52,7 +52,7 @@ const (
 	handshakeBurstPerCPU = 2048
 	// A rejection frees no connection of a client that retries, but a completed order does. While minRetryBacklog of
 	// its retries wait, an issuing network's handshakes therefore count retryBacklogFactor times, and have no burst.
-	// That ends after maxWait, so that their requests still get a response in time.
+	// That ends after maxWait, so that their requests still get a response in time. They also count so while the process is starved.
 	minRetryBacklog, retryBacklogFactor = 16, 3
 	// Connections go on reading while their network's part of maxInputDebt covers what waits to be paid.
 	maxInputDebt = 50 * time.Millisecond
@@ -172,7 +172,7 @@ func (c *Controller) Submit(work *Work, waiter Waiter, now time.Time) Result {
 		c.majority.addRequest(work.Client)
 		c.pools.recordConnectionUse(work, &c.priorities)
 	}
-	queue := c.queues[work.Kind]
+	queue, isLate := c.queues[work.Kind], work.Connection.takeIsLate()
 	if work.IsOrder && c.hasTooManyOrders(work.Client) {
 		queue.rejectedCount++
 		work.isDeferred = true
@@ -191,10 +191,21 @@ func (c *Controller) Submit(work *Work, waiter Waiter, now time.Time) Result {
 		work.Kind, queue = retry, c.queues[retry]
 	}
 	reward := c.findReward(work.Client)
-	// A wait would only make a pooled client open more connections, and would benefit nobody else.
-	if (work.Kind == Priority || work.Kind == Input) && *reward > 0 && !c.hasOtherNetworks(work.Client) {
+	// A wait would make a pooled client open more connections. Delayed input would benefit only other networks, and a delayed step
+	// only work that is further from a certificate.
+	if *reward > 0 && (work.Kind == Priority || work.Kind == Input && !c.hasOtherNetworks(work.Client)) {
 		*reward -= work.Cost
 		c.admittedCounts[work.Kind]++
+		return Admitted
+	}
+	// A late request does not wait again. The limit of the cost keeps a handshake from buying a large order.
+	if isLate && (*reward > 0 || work.Cost <= 2*prepaidOrderCost) {
+		if work.Kind.usesBackend() && c.isRejecting(now) && !c.majority.isOther(work.Client) {
+			queue.rejectedCount++
+			work.isDeferred = work.IsOrder
+			return Rejected
+		}
+		c.spend(work.Kind, work.Cost)
 		return Admitted
 	}
 	item := Item{Client: work.share, Cost: int64(work.Cost), Size: max(work.Size, 1), StartTime: now, Waiter: waiter, cpuTime: work.Cost, attempt: work.attempt}
@@ -212,7 +223,7 @@ func (c *Controller) Submit(work *Work, waiter Waiter, now time.Time) Result {
 		item.Cost *= unproductiveFactor
 	}
 	switch {
-	case *reward > 0 && work.Kind == Handshake && c.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog:
+	case *reward > 0 && work.Kind == Handshake && (c.cpu.isStarved() || c.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog):
 		item.Cost, item.isYielding = item.Cost*retryBacklogFactor, true
 	case *reward > 0:
 		item.reward = reward
@@ -267,6 +278,9 @@ func (c *Controller) getCapacity(work *Work, now time.Time) int64 {
 		// A waiting handshake shows that the network is missing a connection, which a rejection would free.
 		return max(c.queueLength-c.queues[Handshake].getNetworkSize(work.share), c.queueLength/8)
 	case Lookup:
+		if !c.isRejecting(now) {
+			return burstFactor * c.queueLength
+		}
 		return c.queueLength
 	case retry:
 		return retryCapacityFactor * c.queueLength
@@ -279,26 +293,30 @@ func (c *Controller) getCapacity(work *Work, now time.Time) int64 {
 	}
 }
 
-// Tick renews the budget after a tick that was late by delay, and spends it on the waiters. It reports
-// whether another tick is due in any case.
-func (c *Controller) Tick(delay time.Duration, now time.Time) (isBusy bool) {
+// Tick renews the budget after a tick that was late by delay and in which the process used cpuTime, and spends it on the
+// waiters. It reports whether another tick is due in any case.
+func (c *Controller) Tick(delay, cpuTime time.Duration, now time.Time) (isBusy bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	target := c.commonShare.selectTargetDelay(tickInterval + delay)
 	if c.pacer.isActive && target == targetDelay {
 		target = pacedTargetDelay
 	}
-	c.cpu.renew(delay, target)
+	availability := estimateAvailability(delay, cpuTime, c.cpuCount)
+	c.cpu.renew(delay, target, availability)
 	c.ceiling.renew(now)
 	c.pacer.renew(c.getPacedWait(now), c.cpu.meanDelay, now)
 	c.queues[Handshake].RejectBefore(now.Add(-maxHandshakeWait))
 	c.pacer.recordRejections(c.queues[Handshake].rejectedCount, now)
-	minCount := c.admittedCounts[Handshake] + uint64(min(tickInterval+delay, time.Second).Seconds()*minPooledRatePerCPU*float64(c.cpuCount))
+	minCount := c.admittedCounts[Handshake] + uint64(min(tickInterval+delay, time.Second).Seconds()*minPooledRatePerCPU*float64(c.cpuCount)*availability)
 	for c.admitNext(now) {
 	}
+	// These handshakes borrow at most half of the next tick. Their debt could otherwise grow without end, and stop all other work.
+	minBalance := min(c.cpu.balance, -c.cpu.size/2)
 	for c.admittedCounts[Handshake] < minCount && c.pools.isPoolWaiting(c.queues[Handshake]) {
 		c.admitItem(Handshake, now)
 	}
+	c.cpu.balance = max(c.cpu.balance, minBalance)
 	c.rejectOverdueWork(now)
 	// Only a tick refills the ceiling, and only an idle sample ends an overload.
 	return !c.hasBalance(Request) || c.ceiling.overloadedCount > 0 || c.pacer.isActive
@@ -315,7 +333,7 @@ func (c *Controller) rejectOverdueWork(now time.Time) {
 		requestWait = maxWait
 	}
 	for kind, wait := range [kindCount]time.Duration{
-		Request: requestWait, retry: maxRetryWait, Priority: maxBurstWait, Handshake: maxHandshakeWait, Input: maxWait, Lookup: maxWait,
+		Request: requestWait, retry: maxRetryWait, Priority: maxBurstWait, Handshake: maxHandshakeWait, Input: maxWait, Lookup: requestWait,
 	} {
 		c.queues[kind].RejectBefore(now.Add(-wait))
 	}
@@ -354,7 +372,7 @@ func (c *Controller) admitItem(kind Kind, now time.Time) {
 		c.handshakeCount++
 		item.Cost /= unproductiveFactor
 	}
-	if item.isYielding && now.Sub(item.StartTime) >= maxWait {
+	if item.isYielding && !c.cpu.isStarved() && now.Sub(item.StartTime) >= maxWait {
 		item.Cost /= retryBacklogFactor
 	}
 	c.lastTurns[kind], c.lastCosts[kind] = c.virtualTime, item.Cost
@@ -365,8 +383,11 @@ func (c *Controller) admitItem(kind Kind, now time.Time) {
 	if item.reward != nil {
 		*item.reward -= item.cpuTime
 	}
-	if item.prepaying != nil {
-		item.prepaying.prepaidCost, item.prepaying.prepaymentEnd = prepaidOrderCost, now.Add(prepaymentLifetime)
+	if item.connection != nil {
+		item.connection.isLate = now.Sub(item.StartTime) >= lateHandshakeWait
+	}
+	if item.isPrepaying {
+		item.connection.prepaidCost, item.connection.prepaymentEnd = prepaidOrderCost, now.Add(prepaymentLifetime)
 	}
 	if item.attempt != nil { // An equal request from now on is another order.
 		item.attempt.unixSeconds = uint32(now.Unix())

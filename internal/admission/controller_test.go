@@ -79,7 +79,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		used := min(s.backlog, testCPUCount*time.Millisecond)
 		s.backlog, s.usedTime, s.longestBacklog = s.backlog-used, s.usedTime+used, max(s.longestBacklog, s.backlog/testCPUCount)
 		if !s.now.Before(s.nextTick) {
-			s.controller.Tick(s.delay, s.now)
+			s.controller.Tick(s.delay, testCPUCount*(tickInterval+s.delay), s.now)
 			s.delay = max(s.backlog/testCPUCount-tickInterval, 0)
 			s.nextTick = s.now.Add(tickInterval + s.delay)
 		}
@@ -250,6 +250,32 @@ func TestInputOfAnIssuingNetworkWaitsOnlyForOthersOrBeyondItsReward(t *testing.T
 	submit(Client{Network: 2}, Request, time.Millisecond)
 	if result := submit(issuing, Input, time.Second); result != Queued {
 		t.Errorf("beside another network the result is %d, expected %d", result, Queued)
+	}
+}
+
+func TestStepsOfAnIssuingNetworkDoNotWaitBesideOtherNetworks(t *testing.T) {
+	controller, issuing, now := NewController(1), Client{Network: 1}, time.Unix(1e9, 0)
+	controller.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
+	controller.Submit(&Work{Client: Client{Network: 2}, Cost: orderCost}, ignoringWaiter{}, now)
+	controller.GrantCredit([16]byte{1}, 0)
+	controller.ReportCompletion(issuing, orderCost)
+	for index, expected := range []Result{Admitted, Admitted, Admitted, Queued} { // The reward bounds them.
+		step := Work{Client: issuing, Kind: Priority, Cost: orderCost, Step: Step{Order: [16]byte{1}}}
+		if result := controller.Submit(&step, ignoringWaiter{}, now); result != expected {
+			t.Errorf("step %d has the result %d, expected %d", index, result, expected)
+		}
+	}
+}
+
+func TestLookupOutlastsAStallAsOtherRequestsDo(t *testing.T) {
+	controller, now := NewController(1), time.Unix(1e9, 0)
+	controller.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
+	for range burstFactor * queueLengthPerCPU {
+		controller.Submit(&Work{Kind: Lookup, Cost: orderCost}, ignoringWaiter{}, now)
+	}
+	controller.Tick(0, 0, now.Add(maxBurstWait-tickInterval))
+	if count := controller.queues[Lookup].rejectedCount; count > 0 {
+		t.Errorf("%d lookups were rejected, expected none", count)
 	}
 }
 

@@ -56,6 +56,7 @@ type frontendModel struct {
 	controller      *Controller
 	random          *rand.Rand
 	elapsed         time.Duration
+	cpuTime         time.Duration
 	timers          map[time.Duration][]func()
 	runQueue        []modelJob
 	idleConnections []*Connection
@@ -127,9 +128,11 @@ func (m *frontendModel) runCPUs() {
 		job := m.runQueue[0]
 		if job.cost > available {
 			m.runQueue[0].cost -= available
+			m.cpuTime += available
 			return
 		}
 		available, m.runQueue = available-job.cost, m.runQueue[1:]
+		m.cpuTime += job.cost
 		job.finish()
 	}
 }
@@ -145,10 +148,10 @@ func (m *frontendModel) addTimer(dueTime time.Duration, expire func()) {
 }
 
 func (m *frontendModel) scheduleTick() {
-	dueTime := m.elapsed + tickInterval
+	dueTime, startCPUTime := m.elapsed+tickInterval, m.cpuTime
 	m.addTimer(dueTime, func() {
 		m.addJob(0, func() {
-			m.controller.Tick(m.elapsed-dueTime, m.getTime())
+			m.controller.Tick(m.elapsed-dueTime, m.cpuTime-startCPUTime, m.getTime())
 			m.scheduleTick()
 		})
 	})

@@ -11,10 +11,9 @@ import (
 
 const modelFaultStart = 20 * time.Second
 
-// The errors of checkOnTimeFraction, checkRequestTime and checkDeliveredFraction.
+// The errors of checkOnTimeFraction and checkDeliveredFraction.
 const (
 	latePattern        = `([\d.]+) of the orders finished within 10 s, expected 0\.99`
-	noResponsePattern  = `a request was without a response for ([\d.]+)s, expected at most 6 s`
 	undeliveredPattern = `([\d.]+) of the capacity was delivered, expected 0\.85`
 )
 
@@ -93,7 +92,7 @@ func TestNewConnectionsOfABacklogAreServedWithinSixSeconds(t *testing.T) {
 
 func TestKnownIssueRepeatedFailoversAtPeakLoadMakeOrdersLate(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, runRepeatedFailovers().checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.87, Max: 0.94})
+	testutil.ExpectFailure(t, runRepeatedFailovers().checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.93, Max: 0.98})
 }
 
 func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
@@ -115,13 +114,13 @@ func TestKnownIssueDownloadsAfterALongOutageMakeLaterOrdersLate(t *testing.T) {
 	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.85, Max: 0.89})
 }
 
-func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
+func TestRequestAfterALateHandshakeGetsAResponseWithinSixSeconds(t *testing.T) {
 	t.Parallel()
 	model := newPeakLoadModel()
 	model.load, model.cpuShortage = 1, newFault(20*time.Second) // The handshakes of all arrivals would take 120% of the CPU.
 	model.run()
-	testutil.ExpectFailure(t, model.checkRequestTime(), noResponsePattern, testutil.Severity{Min: 6.5, Max: 7})
-	testutil.ExpectFailure(t, runRepeatedFailovers().checkRequestTime(), noResponsePattern, testutil.Severity{Min: 6.5, Max: 7})
+	testutil.RequireNoError(t, model.checkRequestTime())
+	testutil.RequireNoError(t, runRepeatedFailovers().checkRequestTime())
 }
 
 func TestKnownIssueRejectionsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
@@ -162,7 +161,7 @@ func TestKnownIssueShortCPUShortageAtPeakLoadRaisesTheP99(t *testing.T) {
 	testutil.ExpectFailure(t, violation, `(\d+) of 96000 orders finished within 2 s, expected 99%`, testutil.Severity{Min: 78_000, Max: 86_000})
 }
 
-// Waiting requests occupy their connections, so clients open more, whose handshakes take the remaining CPU time.
+// Waiting requests occupy their connections, so clients open more. At 3.2 times the remaining capacity, those handshakes and the rejections take half of it.
 func TestKnownIssueHandshakesDisplaceOrdersInASevereCPUShortage(t *testing.T) {
 	t.Parallel()
 	model := newPeakLoadModel()
@@ -170,7 +169,7 @@ func TestKnownIssueHandshakesDisplaceOrdersInASevereCPUShortage(t *testing.T) {
 	model.measured = interval{start: model.cpuShortage.start + 5*time.Second, end: model.cpuShortage.end}
 	model.run()
 	fractionOfRemainingCapacity := model.getDeliveredFraction() * float64(model.cpuShortageDivisor)
-	testutil.ExpectFailure(t, checkDeliveredFraction(fractionOfRemainingCapacity), undeliveredPattern, testutil.Severity{Min: 0.08, Max: 0.18})
+	testutil.ExpectFailure(t, checkDeliveredFraction(fractionOfRemainingCapacity), undeliveredPattern, testutil.Severity{Min: 0.38, Max: 0.48})
 }
 
 // checkOrdersBesideGreedyNetworks offers 60% of the capacity to a machine that has become 1.5 times slower. As in the scenario

@@ -37,10 +37,12 @@ type Item struct {
 	Waiter     Waiter
 
 	// A Controller takes cpuTime from its budget, and from reward unless that is nil.
-	cpuTime   time.Duration
-	reward    *time.Duration
-	attempt   *firstAttempt // as in Work
-	prepaying *Connection   // of a handshake whose cpuTime includes prepaidOrderCost
+	cpuTime    time.Duration
+	reward     *time.Duration
+	attempt    *firstAttempt // as in Work
+	connection *Connection   // of a handshake, or nil
+	// isPrepaying marks a handshake whose cpuTime includes prepaidOrderCost.
+	isPrepaying bool
 	// isYielding marks a handshake whose Cost includes retryBacklogFactor.
 	isYielding bool
 }

@@ -3,6 +3,8 @@ package admission
 import (
 	"context"
 	"time"
+
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // Wait submits work, and blocks until it is admitted or rejected: for about 5 s at most.
@@ -33,11 +35,11 @@ func (c *Controller) Run(ctx context.Context, waitForCPU func()) {
 		case <-c.wake:
 		}
 		for isBusy := true; isBusy && ctx.Err() == nil; {
-			startTime := time.Now()
+			startTime, startCPUTime := time.Now(), tuning.ReadCPUTime()
 			time.Sleep(tickInterval)
 			waitForCPU()
 			now := time.Now()
-			isBusy = c.Tick(now.Sub(startTime)-tickInterval, now)
+			isBusy = c.Tick(now.Sub(startTime)-tickInterval, tuning.ReadCPUTime()-startCPUTime, now)
 		}
 	}
 	c.mutex.Lock()

@@ -190,7 +190,7 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheAdmissionController(t *te
 	}
 	other.Close()
 	testutil.WaitUntil(t, time.Minute, func() error {
-		controller.Tick(0, time.Now().Add(time.Minute))
+		controller.Tick(0, 0, time.Now().Add(time.Minute))
 		select {
 		case err := <-admitted:
 			if !errors.Is(err, net.ErrClosed) {

@@ -177,7 +177,7 @@ func TestConnectionWithoutATimelyHandshakeIsReset(t *testing.T) {
 	}
 	for index := range capacity {
 		if index == 1 { // The first reset needs no tick.
-			controller.Tick(0, time.Now().Add(5*time.Second))
+			controller.Tick(0, 0, time.Now().Add(5*time.Second))
 		}
 		if err := <-results; !errors.Is(err, syscall.ECONNRESET) {
 			t.Fatalf("connection %d ends with %v, expected a reset", index, err)
