@@ -31,5 +31,6 @@ The first two columns ran in pairs, and the third later. The log's capacity was 
 
 **A sudden overload still delivers far less than 85% in its first minute.** The rule needs two slow rounds, which by then last 10 s or more and have admitted as much again. Before a round ends, a shard cannot tell it from an outage.
 A sequencer that bounded its rounds by time would give the samples sooner. In the model the rate settles at over 95% of the capacity.
+The sequencer [now reports its outages](fixes/overload/throttle-mistook-stalls-for-load.md), so the throttle can start within a round.
 
 Tests: `TestSlowSequencerLimitsNewOrders`, `TestOverloadedLogKeepsItsRateAndAShortBacklog`, `TestOutageThrottlesNoOrder`, `TestSlowStartOfASequencerLeaderThrottlesNoOrder`.

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"heliotrope.example/mtca/internal/api/mirrorclient"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/leadertask"
 	"heliotrope.example/mtca/internal/sequencer/revocation"
@@ -53,12 +54,16 @@ type leader struct {
 
 	// phaseDraining and phaseAbandoning last until these monotonic times.
 	drainDeadline, abandonDeadline time.Duration
+	// outageTime is the last monotonic time at which the leader was known to be unable to certify.
+	outageTime time.Duration
+	// hasRecentQuorum means that a quorum of mirrors has responded to a probe within maxQuorumAge, or is receiving data.
+	hasRecentQuorum bool
 
 	recordTask, deferredTask, haltStartTask leadertask.Task
 }
 
 func newLeader(s *Sequencer) *leader {
-	l := &leader{}
+	l := &leader{outageTime: s.loop.Monotonic()}
 	shared := newLeadership(s, l.advance)
 	l.leadership = shared
 	l.runs = &runAdmitter{leader: l, unmappedRuns: make(map[state.StreamID]state.SequenceInterval)}
@@ -186,6 +191,28 @@ func (l *leader) getLastRound(logNumber uint16) *round {
 		return l.certifier.getLastRound()
 	}
 	return l.closedLogs.lastRounds[logNumber]
+}
+
+// detectOutage takes the probes of Config.Mirrors.
+func (l *leader) detectOutage(probes []*mirrorclient.Probe) {
+	recent, responding := make([]bool, len(probes)), make([]bool, len(probes))
+	for i, probe := range probes {
+		recent[i] = probe.HasSucceededWithin(maxQuorumAge) || probe.IsLinkBusy()
+		responding[i] = recent[i] || probe.Err() == nil
+	}
+	l.hasRecentQuorum = l.config.canCertify(recent, l.loop.Now())
+	if l.getPhase() != phaseServing || !l.config.canCertify(responding, l.loop.Now()) || l.isBlockedByMirrorErrors() {
+		l.outageTime = l.loop.Monotonic()
+	}
+}
+
+func (l *leader) getTimeSinceOutage() time.Duration { return l.loop.Monotonic() - l.outageTime }
+
+func (l *leader) getBusyTime() time.Duration {
+	if !l.hasRecentQuorum {
+		return 0
+	}
+	return l.getTimeSinceOutage()
 }
 
 // isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, has no quorum because requests to mirrors fail.

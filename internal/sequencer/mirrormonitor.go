@@ -18,6 +18,8 @@ const (
 	// The replica is then ineligible for minStallPenalty, which doubles up to maxStallPenalty until it certifies a round again.
 	minStallPenalty = time.Minute
 	maxStallPenalty = 16 * time.Minute
+	// maxQuorumAge exceeds the time between two responses to the probes of a busy group.
+	maxQuorumAge = 2 * raftgroup.ProbeInterval
 )
 
 // stallDetector finds a leader whose uploads fail although its probes succeed. Followers upload nothing, so only another
@@ -71,6 +73,9 @@ func (m *MirrorMonitor) pollProbes() {
 	}
 	s.replica.SetIneligible(raftgroup.CauseDependency, reason)
 	m.detectStall(reason == "")
+	if s.leader != nil {
+		s.leader.detectOutage(m.probes)
+	}
 	for _, probe := range m.probes {
 		if probe.IsDue(interval) {
 			probe.Send("/"+mtc.OriginHash(mtc.LogOrigin(s.ca.ID, max(s.status.Load().LogNumber, 1))), m.publishErrors)

@@ -109,7 +109,9 @@ func (a *runAdmitter) handleSubmit(run *sequencerapi.Run, encoded []byte, reply 
 	finish := func(result any, err error) {
 		a.proposedEntryCount -= entryCount
 		if err == nil {
-			result.(*sequencerapi.SubmitReply).NextRunDelay = nextRunDelay
+			accepted := result.(*sequencerapi.SubmitReply)
+			accepted.NextRunDelay = nextRunDelay
+			accepted.BusyTime = l.getBusyTime()
 			err = markUnavailable(a.recordUnmappedRun(id, interval))
 		}
 		replyWithResult(reply)(result, err)
@@ -160,8 +162,8 @@ func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedReques
 		}
 		return err != nil || len(outcomes) > 0
 	}, func(bool) {
+		result := &sequencerapi.AwaitCertifiedReply{TimeSinceOutage: l.getTimeSinceOutage()}
 		if err != nil || len(outcomes) == 0 {
-			result := new(sequencerapi.AwaitCertifiedReply)
 			if err == nil {
 				result.NextSequence, err = state.ReadNextSequence(l.replica.State(), id)
 			}
@@ -172,12 +174,15 @@ func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedReques
 		for i, found := range outcomes {
 			logs[i] = l.state.GetStore(found.FirstSerial.LogNumber())
 		}
-		l.loop.Go(func() { reply(readSpans(logs, outcomes)) }, func() {})
+		l.loop.Go(func() {
+			result.Spans, err = readSpans(logs, outcomes)
+			reply(result, err)
+		}, func() {})
 	})
 }
 
 // readSpans runs off the loop. logs is parallel to outcomes.
-func readSpans(logs []*logstore.Log, outcomes []state.Outcome) (*sequencerapi.AwaitCertifiedReply, error) {
+func readSpans(logs []*logstore.Log, outcomes []state.Outcome) ([]sequencerapi.Span, error) {
 	spans := make([]sequencerapi.Span, len(outcomes))
 	for i, found := range outcomes {
 		spans[i] = sequencerapi.Span{FirstSequence: found.FirstSequence, FirstSerial: found.FirstSerial}
@@ -205,5 +210,5 @@ func readSpans(logs []*logstore.Log, outcomes []state.Outcome) (*sequencerapi.Aw
 			spans[i].LeafHashes[serial-found.FirstSerial] = mtc.Hash{}
 		}
 	}
-	return &sequencerapi.AwaitCertifiedReply{Spans: spans}, nil
+	return spans, nil
 }

@@ -47,6 +47,10 @@ func (a *backlogAge) recordGrowth(finalizedCount uint64, now time.Duration) {
 	}
 }
 
+func (a *backlogAge) dropMarks(certifiedCount uint64) {
+	a.marks = slices.DeleteFunc(a.marks, func(mark backlogMark) bool { return mark.finalizedCount <= certifiedCount })
+}
+
 // handleBacklogGrowth is called when a backlog may have grown.
 func (l *leader) handleBacklogGrowth() {
 	l.updateBacklogMetric()
@@ -70,10 +74,18 @@ func (l *leader) updateBacklogMetric() {
 func (s *submitter) handleBacklogDecrease() {
 	s.updateBacklogMetric()
 	finalized, certified := s.state.Streams.CountCAEntries(s.caIndex)
-	s.age.marks = slices.DeleteFunc(s.age.marks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
+	s.age.dropMarks(certified)
 	s.age.progressTime = s.loop.Monotonic()
 	s.age.throttle.recordCertification(finalized, certified, s.age.progressTime)
 	s.releaseWaiters()
+}
+
+// handleAcceptedRun takes the BusyTime of a SubmitReply.
+func (s *submitter) handleAcceptedRun(busyTime time.Duration) {
+	if len(s.age.marks) > 0 {
+		finalized, certified := s.state.Streams.CountCAEntries(s.caIndex)
+		s.age.throttle.checkRound(finalized-certified, s.age.marks[0].time, busyTime, s.loop.Monotonic())
+	}
 }
 
 func (s *submitter) describeBacklog() shardapi.Backlog {

@@ -8,9 +8,12 @@ const (
 	targetDrainTime, targetRoundCount = 6 * time.Second, 3
 	// A sample lasts from one certification to the first after minSampleTime.
 	minSampleTime = 500 * time.Millisecond
-	// Throttling starts once the backlog has exceeded its target and not shrunk for minExcessTime. That counts from the end of the first
-	// such sample, which may be an outage, and outlasts the slow start of a new sequencer leader.
+	// Throttling starts once the backlog has exceeded its target and not shrunk for minExcessTime without an outage. That
+	// outlasts the slow start of a new sequencer leader.
 	minExcessTime = 5 * time.Second
+	// Under a severe overload each round is several times as long as the last. So it also starts within a round, once an entry has
+	// waited for maxBusyWait, if the last sample had severeLoadFactor times as many new entries as certified ones.
+	maxBusyWait, severeLoadFactor = 4 * time.Second, 1.5
 	// minThrottledBacklog is the size below which a backlog is too small to start it.
 	minThrottledBacklog = 128
 	// The rate of new orders is that of the log, times a factor within these bounds.
@@ -21,10 +24,14 @@ const (
 // (journal/log-backpressure.md). It never starts during an outage, after which a log with spare capacity catches up by itself.
 // All times are monotonic.
 type orderThrottle struct {
-	// The current sample has started at sampleTime with sampleCertified entries. previous describes the one before.
-	sampleTime      time.Duration
-	sampleCertified uint64
-	previous        certificationSample
+	// The current sample has started at sampleTime with these counts. previous describes the one before.
+	sampleTime                       time.Duration
+	sampleFinalized, sampleCertified uint64
+	previous                         certificationSample
+	// logRate is the rate of certification in the last two samples.
+	logRate float64
+	// outageTime is when the sequencer was last unreachable, or unable to certify.
+	outageTime time.Duration
 	// Since excessTime, unless that is 0, the backlog has exceeded its target and excessLength.
 	excessTime   time.Duration
 	excessLength uint64
@@ -38,8 +45,8 @@ type orderThrottle struct {
 }
 
 type certificationSample struct {
-	entryCount float64
-	duration   time.Duration
+	entryCount, finalizedCount float64
+	duration                   time.Duration
 }
 
 // recordCertification is called when the certified count of a backlog has risen.
@@ -51,9 +58,10 @@ func (t *orderThrottle) recordCertification(finalized, certified uint64, now tim
 		return
 	default:
 		t.refillCredit(now)
-		t.finishSample(certificationSample{float64(certified - t.sampleCertified), now - t.sampleTime}, length, now)
+		t.finishSample(certificationSample{float64(certified - t.sampleCertified), float64(finalized) - float64(t.sampleFinalized), now - t.sampleTime}, length, now)
 	}
 	t.sampleTime = now
+	t.sampleFinalized = finalized
 	t.sampleCertified = certified
 	t.hasRejected = false
 }
@@ -65,9 +73,9 @@ func (t *orderThrottle) finishSample(sample certificationSample, length uint64, 
 		t.fixedRoundTime = min(sample.duration, t.previous.duration)
 	}
 	// Overlapping rounds make large and small samples alternate.
-	logRate := (sample.entryCount + t.previous.entryCount) / (sample.duration + t.previous.duration).Seconds()
+	t.logRate = (sample.entryCount + t.previous.entryCount) / (sample.duration + t.previous.duration).Seconds()
 	t.previous = sample
-	factor := logRate * max(targetDrainTime, targetRoundCount*t.fixedRoundTime).Seconds() / float64(length+1)
+	factor := t.computeFactor(length)
 	switch {
 	case factor >= 1 || length < minThrottledBacklog:
 		t.excessTime = 0
@@ -79,9 +87,34 @@ func (t *orderThrottle) finishSample(sample certificationSample, length uint64, 
 	case factor >= maxRateFactor && !t.hasRejected:
 		t.rate = 0
 	case factor >= maxRateFactor && t.rate > 0: // The log is no bottleneck, so logRate only shows how many admitted orders are finalized.
-		t.rate = maxRateFactor * max(t.rate, logRate)
-	case t.rate > 0 || t.excessTime != 0 && now-t.excessTime >= minExcessTime:
-		t.rate = max(logRate*min(max(factor, minRateFactor), maxRateFactor), 1)
+		t.rate = maxRateFactor * max(t.rate, t.logRate)
+	case t.rate > 0 || t.excessTime != 0 && now-max(t.excessTime, t.outageTime) >= minExcessTime:
+		t.setRate(factor)
+	}
+}
+
+// computeFactor returns the target of the backlog divided by its length.
+func (t *orderThrottle) computeFactor(length uint64) float64 {
+	return t.logRate * max(targetDrainTime, targetRoundCount*t.fixedRoundTime).Seconds() / float64(length+1)
+}
+
+func (t *orderThrottle) setRate(factor float64) {
+	t.rate = max(t.logRate*min(max(factor, minRateFactor), maxRateFactor), 1)
+}
+
+func (t *orderThrottle) recordOutage(outageTime time.Duration) {
+	t.outageTime = max(t.outageTime, outageTime)
+}
+
+// checkRound starts throttling before the current round ends. The first of the backlog's entries was finalized at oldestTime,
+// and the sequencer has just reported busyTime without an outage.
+func (t *orderThrottle) checkRound(length uint64, oldestTime, busyTime, now time.Duration) {
+	busyStart := max(t.outageTime, now-busyTime)
+	isBusy := oldestTime > busyStart && now-oldestTime >= maxBusyWait
+	isSevere := t.previous.finalizedCount > severeLoadFactor*t.previous.entryCount && t.sampleTime-t.previous.duration > busyStart
+	if factor := t.computeFactor(length); t.rate == 0 && isBusy && isSevere && factor < 1 && length >= minThrottledBacklog {
+		t.refillCredit(now)
+		t.setRate(factor)
 	}
 }
 

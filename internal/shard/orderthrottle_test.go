@@ -13,6 +13,9 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
+// outageDetectionTime is the interval of the sequencer's probes, the time after which one is overdue, and the interval of runs.
+const outageDetectionTime = 2500 * time.Millisecond
+
 // logModel is a throttle with orders that are finalized a second after their admission, and a log with rounds.
 type logModel struct {
 	// A round takes fixedTime, and 1/capacity seconds for each of its entries, which are at most maxRoundSize unless that is 0.
@@ -31,6 +34,9 @@ type logModel struct {
 	// The round in progress certifies the entries below roundEnd at roundEndTime.
 	roundEnd     uint64
 	roundEndTime time.Duration
+	age          backlogAge // without its throttle
+	// stoppedTime is how long the log has been stopped. The sequencer reports an outage after outageDetectionTime.
+	stoppedTime time.Duration
 }
 
 // run offers rate orders a second, and returns how many were rejected and certified, and the longest backlog.
@@ -53,9 +59,21 @@ func (m *logModel) run(duration time.Duration, rate int) (rejectedCount, certifi
 			}
 		}
 		maxLength = max(maxLength, int(m.finalized-m.certified))
+		if m.stoppedTime += step; !m.isStopped {
+			m.stoppedTime = 0
+		} else if m.stoppedTime >= outageDetectionTime {
+			m.throttle.recordOutage(m.now)
+		}
+		if m.finalized > m.certified {
+			m.age.recordGrowth(m.finalized, m.now)
+			if m.stoppedTime <= time.Second { // The mirrors' last response is recent.
+				m.throttle.checkRound(m.finalized-m.certified, m.age.marks[0].time, m.now, m.now)
+			}
+		}
 		if m.now >= m.roundEndTime && !m.isStopped {
 			if m.roundEnd > m.certified {
 				m.certified = m.roundEnd
+				m.age.dropMarks(m.certified)
 				m.throttle.recordCertification(m.finalized, m.certified, m.now)
 			}
 			size := min(m.finalized-m.certified, cmp.Or(m.maxRoundSize, math.MaxUint64))
@@ -100,6 +118,19 @@ func TestThrottleEndsAlthoughMostOrdersAreNeverFinalized(t *testing.T) {
 	}
 }
 
+// The orders of maxBusyWait and of the second of their validation precede the throttle, and some are admitted while they drain.
+func TestSuddenOverloadOfTheLogIsThrottledWithinARound(t *testing.T) {
+	const capacity = 1000
+	for rate := 2 * capacity; rate <= 5*capacity; rate += capacity / 10 {
+		m := logModel{capacity: capacity}
+		m.run(time.Minute, capacity/2)
+		_, _, maxLength := m.run(2*time.Minute, rate)
+		if maxLength > rate*13/2 {
+			t.Errorf("at %d/s the backlog needed %d s", rate, maxLength/capacity)
+		}
+	}
+}
+
 func TestKnownIssueSuddenOverloadOfTheLogIsThrottledLate(t *testing.T) {
 	const capacity = 1000
 	m := logModel{capacity: capacity}
@@ -108,26 +139,26 @@ func TestKnownIssueSuddenOverloadOfTheLogIsThrottledLate(t *testing.T) {
 	if _, _, maxLength := m.run(2*time.Minute, 3*capacity); maxLength > 10*capacity {
 		violation = fmt.Errorf("the backlog needed %d s", maxLength/capacity)
 	}
-	testutil.ExpectFailure(t, violation, `the backlog needed (\d+) s`, testutil.Severity{Min: 30, Max: 120})
+	testutil.ExpectFailure(t, violation, `the backlog needed (\d+) s`, testutil.Severity{Min: 15, Max: 17})
 }
 
-func TestKnownIssueRepeatedStallsOfTheLogStartTheThrottle(t *testing.T) {
+func TestRepeatedStallsOfTheLogThrottleNoOrder(t *testing.T) {
 	const rate = 100
-	m := logModel{fixedTime: 100 * time.Millisecond, capacity: 100 * rate}
-	m.run(time.Minute, rate)
-	rejectedCount := 0
-	for _, stall := range []time.Duration{7 * time.Second, 8 * time.Second, 9 * time.Second, 9 * time.Second} {
-		m.isStopped = true
-		during, _, _ := m.run(stall, rate)
-		m.isStopped = false
-		between, _, _ := m.run(50*time.Millisecond, rate) // One round ends.
-		rejectedCount += during + between
+	for firstStall := time.Second; firstStall <= 12*time.Second; firstStall += time.Second / 2 {
+		m := logModel{fixedTime: 100 * time.Millisecond, capacity: 100 * rate}
+		m.run(time.Minute, rate)
+		rejectedCount := 0
+		for _, extension := range []time.Duration{0, time.Second, 2 * time.Second, 2 * time.Second} {
+			m.isStopped = true
+			during, _, _ := m.run(firstStall+extension, rate)
+			m.isStopped = false
+			between, _, _ := m.run(50*time.Millisecond, rate) // One round ends.
+			rejectedCount += during + between
+		}
+		if rejectedCount > 0 {
+			t.Errorf("%d orders were rejected in stalls from %v", rejectedCount, firstStall)
+		}
 	}
-	var violation error
-	if rejectedCount > 0 {
-		violation = fmt.Errorf("%d orders were rejected", rejectedCount)
-	}
-	testutil.ExpectFailure(t, violation, `(\d+) orders were rejected`, testutil.Severity{Min: 500, Max: 2000})
 }
 
 func TestOutageThrottlesNoOrder(t *testing.T) {
@@ -151,6 +182,7 @@ func TestSlowStartOfASequencerLeaderThrottlesNoOrder(t *testing.T) {
 	m.run(time.Minute, rate)
 	m.isStopped = true
 	m.run(2*time.Second, rate)
+	m.throttle.recordOutage(m.now) // A new leader reports its start.
 	m.isStopped, m.maxRoundSize = false, rate/40
 	during, _, _ := m.run(4*time.Second, rate)
 	m.maxRoundSize = 0
@@ -170,10 +202,12 @@ func TestLogWithLongRoundsAndSpareCapacityIsNotThrottledForLong(t *testing.T) {
 	}
 }
 
-func TestSlowSequencerLimitsNewOrders(t *testing.T) {
+// offerOrdersToASlowSequencer returns the counts after 30 s with twice as many orders as the sequencer certifies.
+func offerOrdersToASlowSequencer(t *testing.T, timeSinceOutage time.Duration) (finalized, certified uint64) {
 	f := newFixture(t)
 	f.createReadyOrder("a.test")
 	f.maxSpanSize = 25 // 100 entries a second
+	f.timeSinceOutage = timeSinceOutage
 	for range 30 * 200 {
 		shardapi.CreateOrder.Go(f.caller, f.newOrderRequest("a.test"), 10*time.Second, func(reply *shardapi.OrderReply, err error) {
 			if errors.Is(err, rpc.ErrOverloaded) {
@@ -185,7 +219,17 @@ func TestSlowSequencerLimitsNewOrders(t *testing.T) {
 		})
 		f.environment.Run(time.Second / 200)
 	}
-	if finalized, certified := f.shard.state.Streams.CountEntries(); certified < 2550 || finalized-certified > 800 {
+	return f.shard.state.Streams.CountEntries()
+}
+
+func TestSequencerThatReportsOutagesLimitsNoOrder(t *testing.T) {
+	if finalized, _ := offerOrdersToASlowSequencer(t, 0); finalized < 5900 {
+		t.Errorf("%d of 6000 orders are finalized, expected at least 5900", finalized)
+	}
+}
+
+func TestSlowSequencerLimitsNewOrders(t *testing.T) {
+	if finalized, certified := offerOrdersToASlowSequencer(t, time.Hour); certified < 2550 || finalized-certified > 800 {
 		t.Errorf("%d of %d entries are certified after 30 s, expected at least 2550 and a backlog of at most 800", certified, finalized)
 	}
 }

@@ -45,10 +45,11 @@ type fakeSequencer struct {
 	withholdsOutcomes bool
 	outcomeError      error
 	// positionError, unless it is nil, is the result of GetShardPosition.
-	positionError error
-	maxSpanSize   uint64 // of a reply of AwaitCertified, or 0
-	lostLogNumber uint16
-	epoch         uint16 // of leaves
+	positionError   error
+	maxSpanSize     uint64 // of a reply of AwaitCertified, or 0
+	timeSinceOutage time.Duration
+	lostLogNumber   uint16
+	epoch           uint16 // of leaves
 	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
 	accountCopy  []sequencerapi.AccountRecord
 	copyPosition sequencerapi.CopyPosition
@@ -137,7 +138,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 			}
 			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
 				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:end], IsPruned: first < f.prunedCount,
-			}}}, nil)
+			}}, TimeSinceOutage: f.timeSinceOutage}, nil)
 		})
 	})
 }
@@ -154,7 +155,7 @@ func (f *fakeSequencer) appendRun(run *sequencerapi.Run, now time.Time) (*sequen
 			f.leaves = append(f.leaves, entry.LeafHash)
 		}
 	}
-	return &sequencerapi.SubmitReply{NextSequence: uint64(len(f.leaves))}, nil
+	return &sequencerapi.SubmitReply{NextSequence: uint64(len(f.leaves)), BusyTime: f.timeSinceOutage}, nil
 }
 
 func tryCall[Request, Reply any](f *fixture, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, err error) {

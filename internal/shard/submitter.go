@@ -125,6 +125,9 @@ func (s *submitter) submitRun() {
 		case !isFull:
 			delay = max(startTime+min(reply.NextRunDelay, maxRunDelay)-s.loop.Monotonic(), 0)
 		}
+		if err == nil {
+			s.after(0, func() { s.handleAcceptedRun(reply.BusyTime) })
+		}
 		s.after(delay, func() {
 			if err == nil {
 				s.next, s.hasNext = shardapi.Position{Epoch: run.Epoch, Sequence: reply.NextSequence}, true
@@ -197,6 +200,7 @@ func (s *submitter) awaitOutcome() {
 	sequencerapi.AwaitCertified.Go(s.getSequencer().Caller, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
 		if err != nil {
 			s.logger.Debug("awaiting certification failed", "error", err)
+			s.after(0, func() { s.age.throttle.recordOutage(s.loop.Monotonic()) })
 			finish(retryDelay)
 			return
 		}
@@ -204,6 +208,7 @@ func (s *submitter) awaitOutcome() {
 			if len(reply.Spans) == 0 {
 				s.next, s.hasNext = shardapi.Position{Epoch: backlog.Epoch, Sequence: reply.NextSequence}, false
 			}
+			s.age.throttle.recordOutage(s.loop.Monotonic() - reply.TimeSinceOutage)
 			s.recordOutcome(backlog.Epoch, reply.Spans, finish)
 		})
 	})

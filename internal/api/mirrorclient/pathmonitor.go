@@ -47,18 +47,24 @@ func (m *pathMonitor) recordConnection(connection net.Conn) {
 	defer m.mutex.Unlock()
 	m.address = connection.RemoteAddr().String()
 	m.connections = append(slices.DeleteFunc(m.connections, func(earlier net.Conn) bool {
-		_, err := readReceiveIdleTime(earlier)
+		_, err := readTCPState(earlier)
 		return err != nil
 	}), connection)
 }
 
-// hasReceivedWithin reports whether an open connection has received data or an acknowledgment within the last duration.
-func (m *pathMonitor) hasReceivedWithin(duration time.Duration) bool {
+// tcpState is what the kernel reports about a connection.
+type tcpState struct {
+	idleTime        time.Duration // since it last received data or an acknowledgment
+	hasDataInFlight bool
+}
+
+// hasConnection reports whether the state of an open connection satisfies isSelected.
+func (m *pathMonitor) hasConnection(isSelected func(tcpState) bool) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.ContainsFunc(m.connections, func(connection net.Conn) bool {
-		idleTime, err := readReceiveIdleTime(connection)
-		return err == nil && idleTime < duration
+		state, err := readTCPState(connection)
+		return err == nil && isSelected(state)
 	})
 }
 
@@ -110,7 +116,7 @@ func (m *pathMonitor) runChecks() {
 		switch {
 		case m.isReachable():
 			time.Sleep(checkInterval)
-		case m.hasReceivedWithin(checkTimeout):
+		case m.hasConnection(func(state tcpState) bool { return state.idleTime < checkTimeout }):
 			time.Sleep(recheckInterval)
 		default:
 			m.abortAfterOutage()

@@ -33,12 +33,13 @@ type Probe struct {
 	inFlight     bool
 	startTime    time.Duration // of the latest request
 	lastDuration time.Duration // of the last successful request
+	successTime  time.Duration // when that ended
 	err          error         // of the last completed request
 }
 
 // NewProbe returns a probe that sends nothing until Send. transport leads to the submission prefix.
 func NewProbe(loop eventloop.Loop, transport Transport) *Probe {
-	return &Probe{loop: loop, transport: transport, startTime: math.MinInt64 / 2}
+	return &Probe{loop: loop, transport: transport, startTime: math.MinInt64 / 2, successTime: math.MinInt64 / 2}
 }
 
 // IsDue reports whether no request is in flight, and none has started within interval.
@@ -58,11 +59,23 @@ func (p *Probe) Send(logPath string, done func()) {
 		p.loop.Post(func() {
 			p.inFlight, p.err = false, err
 			if err == nil {
-				p.lastDuration = p.loop.Monotonic() - p.startTime
+				p.successTime = p.loop.Monotonic()
+				p.lastDuration = p.successTime - p.startTime
 			}
 			done()
 		})
 	})
+}
+
+// HasSucceededWithin reports whether a request has succeeded within the last duration.
+func (p *Probe) HasSucceededWithin(duration time.Duration) bool {
+	return p.loop.Monotonic()-p.successTime <= duration
+}
+
+// IsLinkBusy reports whether data is reaching the mirror's machine, behind which a probe may wait.
+func (p *Probe) IsLinkBusy() bool {
+	transport, isHTTP := p.transport.(*HTTPTransport)
+	return isHTTP && transport.isTransmitting()
 }
 
 // Err returns why the mirror does not respond, or nil.

@@ -80,6 +80,8 @@ type SubmitReply struct {
 	// NextRunDelay is the time from the start of this call until the shard should send its next run, so that the runs
 	// of all shards arrive together, just before a seal. A shard with a backlog need not wait.
 	NextRunDelay time.Duration
+	// BusyTime is AwaitCertifiedReply.TimeSinceOutage, or 0 if an outage may just have begun.
+	BusyTime time.Duration
 }
 
 // AwaitCertifiedRequest names the first entry whose outcome the shard does not know.
@@ -93,6 +95,9 @@ type AwaitCertifiedReply struct {
 	Spans []Span
 	// NextSequence is as in SubmitReply, and set only without Spans. Unlike that reply, it is available while runs are rejected.
 	NextSequence uint64
+	// TimeSinceOutage is how long this leader has been serving with a quorum of mirrors that respond. Within that time, a
+	// delay means that the log is busy.
+	TimeSinceOutage time.Duration
 }
 
 // Span is the outcome of entries with consecutive sequence and serial numbers. An order is valid

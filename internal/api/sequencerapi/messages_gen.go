@@ -573,8 +573,8 @@ func (z *AccountsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		o, err = z.Spans[za0001].MarshalMsg(o)
@@ -584,6 +584,7 @@ func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.NextSequence)
+	o = msgp.AppendDuration(o, z.TimeSinceOutage)
 	return
 }
 
@@ -625,6 +626,14 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TimeSinceOutage, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TimeSinceOutage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -643,7 +652,7 @@ func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
@@ -8035,10 +8044,11 @@ func (z *Span) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.NextSequence)
 	o = msgp.AppendDuration(o, z.NextRunDelay)
+	o = msgp.AppendDuration(o, z.BusyTime)
 	return
 }
 
@@ -8067,6 +8077,14 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BusyTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BusyTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8081,7 +8099,7 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SubmitReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

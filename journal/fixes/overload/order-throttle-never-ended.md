@@ -9,7 +9,6 @@ Its own rejections kept it from ending. The model that it was designed with fina
 
 **Considered.** Removing the throttle, whose measured gain is small and which had already rejected orders in a failover. It stays, because without it a log that remains slow delivers nothing.
 
-**Open.** The same tester showed that stalls of 7 to 9 s, with one certification between them, start the throttle far below the log's capacity. Each stall is a sample like a long round.
-The sequencer would have to say that it had lost its quorum.
+The same test showed that [repeated stalls started the throttle](throttle-mistook-stalls-for-load.md).
 
-**Tests.** `TestThrottleEndsAlthoughMostOrdersAreNeverFinalized`, `TestKnownIssueRepeatedStallsOfTheLogStartTheThrottle`.
+**Test.** `TestThrottleEndsAlthoughMostOrdersAreNeverFinalized`.

@@ -9,18 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readReceiveIdleTime returns the time since a TCP connection last received data or an acknowledgment. It fails for a closed one.
-func readReceiveIdleTime(connection net.Conn) (time.Duration, error) {
+// readTCPState fails for a closed connection.
+func readTCPState(connection net.Conn) (tcpState, error) {
 	raw, err := connection.(syscall.Conn).SyscallConn()
 	if err != nil {
-		return 0, err
+		return tcpState{}, err
 	}
 	var info *unix.TCPInfo
 	controlErr := raw.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	})
 	if err = cmp.Or(controlErr, err); err != nil {
-		return 0, err
+		return tcpState{}, err
 	}
-	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond, nil
+	return tcpState{idleTime: time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond, hasDataInFlight: info.Unacked > 0}, nil
 }
