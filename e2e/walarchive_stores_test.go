@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type faultyStore interface {
 	// blockManifests lets no snapshot finish. The store must be killed and empty.
 	blockManifests() (repair func())
 	readObjects() map[string][]byte
+	// findNewestManifest returns the name of a manifest of group, which must have one.
+	findNewestManifest(group string) string
 	// replaceObjects makes objects the whole content of the store.
 	replaceObjects(objects map[string][]byte)
 }
@@ -101,6 +104,10 @@ func (s *nodeStore) readObjects() map[string][]byte {
 	})
 	testutil.RequireNoError(s.t, err)
 	return objects
+}
+
+func (s *nodeStore) findNewestManifest(group string) string {
+	return slices.Min(testutil.Must(filepath.Glob(s.getPath(group + "/manifest/" + strings.Repeat("[0-9a-f]", 16)))))
 }
 
 func (s *nodeStore) writeObject(name string, data []byte) {
@@ -186,6 +193,10 @@ func (s *bucketStore) readObjects() map[string][]byte {
 		}
 	}
 	return objects
+}
+
+func (s *bucketStore) findNewestManifest(group string) string {
+	return slices.Min(s.server.ListKeys(s.t, bucketPrefix+group+"/manifest/"))
 }
 
 func (s *bucketStore) replaceObjects(objects map[string][]byte) {

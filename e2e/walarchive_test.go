@@ -81,11 +81,18 @@ func (r *archiveFaultRun) checkOutage(name, pattern string, inject func() (repai
 // cannot know that the archive had more, so it appends the missing entries to the same generation.
 const oldArchivePattern = "is old"
 
-// checkDataLoss injects a fault that the groups repair at once, by a new generation.
+// corruptArchivePattern is the problem of objects that may be intact, which a snapshot in the same generation can replace.
+const corruptArchivePattern = "corrupt|damaged"
+
+// checkDataLoss injects a fault that the groups repair at once, by a new generation or snapshot.
 func (r *archiveFaultRun) checkDataLoss(name, pattern string, inject func()) {
 	r.t.Helper()
 	before := r.waitUntilComplete()
 	r.load.TakeLongestGap()
+	oldManifests := map[string]string{}
+	for group := range before {
+		oldManifests[group] = r.store.findNewestManifest(group)
+	}
 	inject()
 	hasLeaderChanged := map[string]bool{}
 	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
@@ -96,8 +103,9 @@ func (r *archiveFaultRun) checkDataLoss(name, pattern string, inject func()) {
 		for group, leader := range leaders {
 			isNamed := regexp.MustCompile(pattern).MatchString(leader.WALArchive.LastProblem) || hasLeaderChanged[group]
 			isContinued := pattern == oldArchivePattern && hasLeaderChanged[group] && leader.WALArchive.Index > before[group].WALArchive.Index
-			if leader.WALArchive.Generation <= before[group].WALArchive.Generation && !isContinued || !isNamed {
-				return fmt.Errorf("%s: the archive of %s is %+v, expected a new generation because of %q", name, group, *leader.WALArchive, pattern)
+			isRepaired := pattern == corruptArchivePattern && r.store.findNewestManifest(group) != oldManifests[group]
+			if leader.WALArchive.Generation <= before[group].WALArchive.Generation && !isContinued && !isRepaired || !isNamed {
+				return fmt.Errorf("%s: the archive of %s is %+v, expected a new generation or snapshot because of %q", name, group, *leader.WALArchive, pattern)
 			}
 		}
 		return nil
@@ -179,7 +187,7 @@ func (r *archiveFaultRun) checkCommonFaults(storeName string) {
 	r.checkDataLoss("old", oldArchivePattern, func() { r.setObjects(oldObjects) })
 	r.checkDataLoss("empty", "is empty", func() { r.setObjects(nil) })
 	for _, kind := range []string{"/blob/", "/log/"} {
-		r.checkDataLoss("corrupt "+kind, "corrupt|damaged", func() {
+		r.checkDataLoss("corrupt "+kind, corruptArchivePattern, func() {
 			r.changeObjects(func(objects map[string][]byte) map[string][]byte { return corruptObjects(objects, kind) })
 		})
 	}

@@ -51,6 +51,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The state machines' side of the WAL archive](recovery-without-merging.md)
 - [When a leader may suspend the archive](archive-suspension.md)
 - [A known head of the archive that the replicas are missing](missing-head.md)
+- [A leader that cannot read the archive's head](own-head.md)
 - [Which history outranks which](unchecked-histories.md)
 - [A second holder of a shard's restrictions](restrictions-at-the-sequencer.md)
 - [The time of a restore](restore-time.md)

@@ -372,12 +372,16 @@ func TestCopiesOfAGroupShareOneHistory(t *testing.T) {
 
 // startOvertakenGroup returns a group whose archive has two further commands from a copy of its running replicas.
 func startOvertakenGroup(t *testing.T) *testGroup {
+	return startGroupOvertakenBy(t, "first of the other copy", "second")
+}
+
+func startGroupOvertakenBy(t *testing.T, commands ...string) *testGroup {
 	other := startArchivedGroup(t, 3)
 	other.commit(5)
 	g := startArchivedGroup(t, 3) // The same seed gives the same run.
 	g.commit(5)
 	leader, _ := other.splitRoles()
-	for _, command := range []string{"first of the other copy", "second"} {
+	for _, command := range commands {
 		requireErrorIs(t, other.awaitOutcome(other.propose(leader, command)), nil)
 	}
 	g.archive.Store, g.acknowledged = other.archive.Store, other.acknowledged

@@ -59,6 +59,9 @@ type archiver struct {
 	head  walarchive.Head
 	// listedHead is the result of phaseLocating.
 	listedHead walarchive.Head
+	// unreadableHead, unless it is nil, counts as corrupt if the next listing returns it. isDiagnosing is set during diagnoseHead.
+	unreadableHead *walarchive.Head
+	isDiagnosing   bool
 	// requiredIndex must be committed before the phase proceeds.
 	requiredIndex uint64
 	// generation is that of the next append, which starts at nextIndex.
@@ -70,7 +73,8 @@ type archiver struct {
 	// firstIndex is that of the term's first entry.
 	firstIndex uint64
 
-	isCalling bool
+	// isAppending means that the call in progress is an append.
+	isCalling, isAppending bool
 	// callTicks is the age of the current or last call, waitTicks the time until the next may start, and ageTicks that of the term.
 	callTicks, waitTicks, ageTicks int
 	// nextReadTicks is the ageTicks at which the leader next measures a read of a slow archive.
@@ -149,7 +153,8 @@ func (s *session) startArchiver() {
 	if s.config.Archive != nil {
 		a.archive = s.config.Archive.WithUnreadableObjects(&a.readFailures.names)
 	}
-	if s.election.hasHadLeader { // Failures without a leader may be those of a partition that has just ended.
+	// Failures without a leader may be those of a partition that has just ended. If only reads have failed, a listing precedes a suspension.
+	if s.election.hasHadLeader || s.replay.hasListing {
 		s.archiveHealth.failedTicks, s.archiveHealth.excessLatency, s.archiveHealth.isSlow = 0, 0, false
 	}
 	s.archiver = a
@@ -179,6 +184,7 @@ func (a *archiver) advance() {
 	if s.hardState.Override > s.applied.Override {
 		a.proposeOverride()
 	}
+	a.replaceHeadInsteadOfSuspending()
 	a.suspendIfNeeded()
 	if a.phase == phaseDeferring && !a.isCalling && !s.isHistoryUnchecked() {
 		a.phase = phaseLocating
@@ -193,7 +199,7 @@ func (a *archiver) advance() {
 			a.examineHead()
 		case a.phase == phaseDeferring:
 			if a.callTicks >= archivePollTicks {
-				a.checkHead(a.recordOwnHead)
+				a.checkHead(a.observeOwnHead)
 			}
 		case s.archiveHealth.isSlow && !a.record.IsActive && a.ageTicks >= a.nextReadTicks:
 			a.nextReadTicks = a.ageTicks + replayIntervalTicks // As the followers measure it.
@@ -250,13 +256,19 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 	s := a.session
 	a.isCalling, a.callTicks, a.callStartTime, a.callPauseCount = true, 0, s.config.Loop.Monotonic(), s.writerFence.pauseCount
 	a.callCount++
-	phase, requiredIndex := a.phase, a.requiredIndex
+	phase, requiredIndex, callNumber := a.phase, a.requiredIndex, a.callCount
 	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
-		a.isCalling = false
+		if callNumber != a.callCount {
+			return // See replaceHeadInsteadOfSuspending.
+		}
+		a.isCalling, a.isAppending = false, false
 		if phase == phaseAppending {
 			s.writerFence.observeError(err)
 		} else if phase == phaseReading || err != nil {
 			a.readFailures.record(err, s.config.Loop.Monotonic(), a.listedHead.Generation == a.record.Generation)
+		}
+		if phase == phaseReading && isReadError(err) {
+			a.diagnoseHead(err)
 		}
 		switch {
 		case a.phase != phase || a.requiredIndex != requiredIndex:
@@ -306,6 +318,7 @@ func (a *archiver) recordArchiveError(err error) {
 	health.lastError, health.cause = err, err.Error()
 }
 
+// listHead also ends the reading phase if the replicas know the head, or if the leader has given it up.
 func (a *archiver) listHead() {
 	s := a.session
 	var listed walarchive.Head
@@ -313,51 +326,44 @@ func (a *archiver) listHead() {
 		listed, err = a.archive.ListHead(ctx)
 		return err
 	}, func() {
-		// The store responds, and may have another writer's head. Each head delays a suspension once.
-		// The log may have other entries than the archive beyond the applied one, and a copy that has served has appended twice.
-		isInLog := listed.Generation == a.record.Generation && listed.FirstIndex < min(a.firstIndex, a.findAppliedIndex()+2)
-		if !isInLog && !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead) && a.record.IsActive {
-			s.writerFence.waitTicks = comparisonTicks
+		a.fenceUnlessOwn(listed)
+		own, unreadable := s.getOwnHead(), a.unreadableHead
+		a.phase, a.listedHead, a.unreadableHead = phaseReading, listed, nil
+		if own.Generation != 0 && own.HasSameName(listed) && own.Incarnation == listed.Incarnation {
+			a.startConfirmation(own, a.callPauseCount)
+		} else if unreadable != nil && *unreadable == listed {
+			listed.Generation, listed.IsCorrupt = max(listed.Generation, 1), true // An empty log needs the manifest; see Archive.ReadHead.
+			a.startConfirmation(listed, a.callPauseCount)
 		}
-		// Earlier leaders have appended only entries before firstIndex, and this one has started no object after nextIndex.
-		if listed.Generation == a.record.Generation && listed.FirstIndex >= a.firstIndex && listed.FirstIndex > a.nextIndex {
-			s.writerFence.isFenced = true
-		}
-		a.phase, a.listedHead = phaseReading, listed
 	})
-}
-
-// findAppliedIndex returns the last entry that any replica is known to have applied. The leader's own index is old after a restart.
-func (a *archiver) findAppliedIndex() uint64 {
-	index := a.session.applied.Position.Index
-	for _, peer := range a.session.transport.links {
-		if peer.applied < a.firstIndex { // A higher index is of another history, or adds nothing to the leader's.
-			index = max(index, peer.applied)
-		}
-	}
-	return index
 }
 
 func (a *archiver) readHead() {
 	s := a.session
-	head, known, listPauseCount := a.listedHead, a.head, a.callPauseCount
-	isKnown := head.Generation != 0 && head.HasSameName(known) && head.Incarnation == known.Incarnation && !known.IsCorrupt
+	listed, listPauseCount := a.listedHead, a.callPauseCount
+	isUnproven := a.isUnprovenHead(listed)
+	var head, predecessor walarchive.Head
 	a.callArchive(func(ctx context.Context) (err error) {
-		if !isKnown {
-			head, err = a.archive.ReadHead(ctx, head)
-		} else if head, err = s.config.Archive.ReadHead(ctx, head); isReadError(err) {
-			head, err = known, nil // Objects are immutable, so a failed read need not stop the appends.
+		if head, err = s.config.Archive.ReadHead(ctx, listed); head.IsCorrupt && isUnproven {
+			predecessor = s.config.Archive.FindIntactPredecessor(ctx, listed)
 		}
 		return err
 	}, func() {
-		s.archiveHealth.isReachable = true
-		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
-		if a.proposeEmptyEntry() {
-			a.phase, a.head, a.requiredIndex, a.callPauseCount = phaseConfirming, head, s.tail.last.Index, listPauseCount
-		} else {
-			a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
-		}
+		a.recordPredecessor(predecessor)
+		a.startConfirmation(head, listPauseCount)
 	})
+}
+
+// startConfirmation takes the head, and writerFence.pauseCount at the start of its listing.
+func (a *archiver) startConfirmation(head walarchive.Head, listPauseCount int) {
+	s := a.session
+	s.archiveHealth.isReachable = true
+	s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
+	if a.proposeEmptyEntry() {
+		a.phase, a.head, a.requiredIndex, a.callPauseCount = phaseConfirming, head, s.tail.last.Index, listPauseCount
+	} else {
+		a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
+	}
 }
 
 func (a *archiver) proposeEmptyEntry() (accepted bool) {
@@ -376,8 +382,8 @@ func (a *archiver) examineHead() {
 		a.startGeneration("the archive is empty", false)
 	case head.Generation < a.record.Generation:
 		a.startGeneration("the archive is missing the current generation", head.IsCorrupt || relation > relationCompacted)
-	case head.IsCorrupt && head.Generation == a.record.Generation && head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1):
-		a.startGeneration("the last object of the archive is corrupt", false)
+	case head.IsCorrupt && head.Generation == a.record.Generation && a.isCorruptHeadOwn():
+		a.startGeneration("the last object of the archive is corrupt or unreadable", false)
 	case head.IsCorrupt || head.Generation > a.record.Generation || relation > relationCompacted:
 		a.yieldToArchive(head)
 	case corruption != nil:
@@ -388,11 +394,23 @@ func (a *archiver) examineHead() {
 		a.startGeneration(fmt.Sprintf("the archive ends at index %d, before the log", head.Last.Index), false)
 	default:
 		a.phase, a.generation, a.nextIndex, a.archivedIndex = phaseAppending, head.Generation, head.Last.Index+1, head.Last.Index
+		s.recordOwnHead(head)
 	}
 	if a.phase == phaseDeferring {
 		a.snapshots.corruption = corruption
+		if head.IsCorrupt { // The generation must follow the check at once, because it fences a copy.
+			a.unreadableHead = new(a.listedHead)
+		}
 	}
 	s.post(func() {}) // Starts the next call.
+}
+
+// isCorruptHeadOwn reports whether a new generation may replace the head. That of an empty log has the index of the snapshot.
+func (a *archiver) isCorruptHeadOwn() bool {
+	if a.listedHead.Generation == 0 {
+		return a.head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1)
+	}
+	return !a.isUnprovenHead(a.head)
 }
 
 // yieldToArchive replays an archive that has entries which the log is missing. If that has just failed, the leader waits for an operator.
@@ -468,17 +486,19 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 		batch.Entries = append(batch.Entries, walarchive.Entry{Term: entry.GetTerm(), Data: entry.GetData()})
 	}
 	head, generation := a.head, a.generation
+	a.isAppending = true
 	a.callArchive(func(ctx context.Context) (err error) {
 		head, err = a.archive.Append(ctx, head, generation, batch)
 		return err
 	}, func() {
 		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - a.callStartTime).Seconds())
 		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
+		s.recordOwnHead(head)
 		s.archiveHealth.recordLatency(a.getCallLatency(), s.config.Limits.MaxArchiveLatency, true)
 		if last.Index == commitIndex {
 			a.confirmHead()
 		} else {
-			a.recordOwnHead()
+			a.observeOwnHead()
 		}
 	})
 }
@@ -489,8 +509,8 @@ func (a *archiver) requestConfirmation() (callNumber uint64) {
 	return a.awaitedCall
 }
 
-// recordOwnHead follows a successful call that was conditional on the head.
-func (a *archiver) recordOwnHead() {
+// observeOwnHead follows a successful call that was conditional on the head.
+func (a *archiver) observeOwnHead() {
 	s := a.session
 	s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
 	s.writerFence.observeOwnHead(a.callPauseCount)
@@ -499,7 +519,7 @@ func (a *archiver) recordOwnHead() {
 // confirmHead follows a call that left the archive with all entries that were committed at its start, and with no others.
 func (a *archiver) confirmHead() {
 	s := a.session
-	a.recordOwnHead()
+	a.observeOwnHead()
 	a.confirmedCall = a.callCount
 	if !a.record.IsActive && !s.archiveHealth.isSlow && a.getCallLatency() <= s.config.Limits.MaxArchiveLatency && a.snapshots.isCurrent(a.record.Generation) &&
 		a.proposeMark(wal.EntryResume, wal.GenerationStart{}) {

@@ -145,8 +145,10 @@ func (a *archiver) reportArchiveCorruption(corruption error) {
 
 func (a *archiver) locateSnapshot() {
 	var snapshot *walarchive.Snapshot
+	isActive := a.record.IsActive // Otherwise a new generation gives up no complete backup.
 	a.callSnapshotStore(func(ctx context.Context) (err error) {
-		if snapshot, err = a.session.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrCorrupt) {
+		snapshot, err = a.session.config.Archive.FindSnapshot(ctx)
+		if _, isOneObject := errors.AsType[*walarchive.CorruptObjectError](err); !(isOneObject && isActive) && errors.Is(err, walarchive.ErrCorrupt) {
 			return nil // advanceSnapshots treats it as missing.
 		}
 		return err
@@ -202,6 +204,10 @@ func (a *archiver) uploadSnapshot() {
 		s.replica.metrics.archiveSnapshots.Inc()
 		if a.snapshots.isUnreadable || s.applied.Archive.RepairIndex != 0 {
 			a.readFailures.replacementCount++
+			a.readFailures.replacementTime = s.config.Loop.Monotonic()
+		}
+		if a.snapshots.isUnreadable && a.record.IsActive {
+			s.archiveHealth.lastCause = s.archiveHealth.cause
 		}
 		a.readFailures.names.Clear()
 		a.recordSnapshot(snapshot)

@@ -93,8 +93,8 @@ func TestOutageDuringARepairDoesNotReplaceItsCause(t *testing.T) {
 }
 
 // startGroupWithCorruptLatePart corrupts a part that every later snapshot reuses, and that follows several scrub steps of other parts.
-func startGroupWithCorruptLatePart(t *testing.T) *testGroup {
-	g := newTestGroup(t, 3)
+func startGroupWithCorruptLatePart(t *testing.T) (g *testGroup, corruptName string) {
+	g = newTestGroup(t, 3)
 	g.archive, g.commandPadding = simenv.NewArchiveServer(), 4<<10 // Each command is one part.
 	for _, member := range g.members {
 		member.configure = func(config *Config) { config.Limits.ArchiveSnapshotEntries = 10 }
@@ -111,18 +111,17 @@ func startGroupWithCorruptLatePart(t *testing.T) *testGroup {
 		return !slices.Contains(earlyNames, name) && slices.Contains(retainedNames, name)
 	})
 	g.archive.CorruptObject(lateNames[index])
-	return g
+	return g, lateNames[index]
 }
 
-// checkScrubRepairsArchive repeats interruptScrub until the archive has a new generation.
-func (g *testGroup) checkScrubRepairsArchive(interruptScrub func()) {
+// checkScrubRepairsArchive repeats interruptScrub until the archive is complete without the object corruptName.
+func (g *testGroup) checkScrubRepairsArchive(corruptName string, interruptScrub func()) {
 	g.t.Helper()
-	getGeneration := func() uint64 {
+	isRepaired := func() bool {
 		g.awaitCompleteArchive()
-		return g.findLeader().replica.Status().Archive.Generation
+		return len(g.listObjectNames(corruptName)) == 0
 	}
-	oldGeneration := getGeneration()
-	for count := 0; getGeneration() == oldGeneration; count++ {
+	for count := 0; !isRepaired(); count++ {
 		if count == 20 {
 			g.t.Fatalf("the archive is complete with a corrupt part after %d interruptions of the scrub", count)
 		}
@@ -132,16 +131,16 @@ func (g *testGroup) checkScrubRepairsArchive(interruptScrub func()) {
 }
 
 func TestScrubContinuesAfterASnapshot(t *testing.T) {
-	g := startGroupWithCorruptLatePart(t)
-	g.checkScrubRepairsArchive(func() {
+	g, corruptName := startGroupWithCorruptLatePart(t)
+	g.checkScrubRepairsArchive(corruptName, func() {
 		g.commit(10)
 		g.Run(time.Second)
 	})
 }
 
 func TestScrubCoversAllPartsDespiteLeaderChanges(t *testing.T) {
-	g := startGroupWithCorruptLatePart(t)
-	g.checkScrubRepairsArchive(func() {
+	g, corruptName := startGroupWithCorruptLatePart(t)
+	g.checkScrubRepairsArchive(corruptName, func() {
 		leader := g.findLeader()
 		leader.Kill()
 		g.awaitCompleteArchive()

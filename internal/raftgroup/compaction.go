@@ -99,7 +99,7 @@ func (c *compactor) isNeededByPeer(index uint64) (needed bool) {
 		isBaseKnownOrAwaited := c.leaderLogBase != 0 || s.config.Loop.Monotonic()-s.startTime < s.config.Limits.PeerRetentionTime
 		return needed || s.node != nil && isBaseKnownOrAwaited && c.leaderLogBase < index
 	}
-	needed = needed || s.archiver.phase == phaseAppending && s.archiveHealth.failedTicks < suspensionTicks && s.archiver.nextIndex <= index
+	needed = needed || s.archiver.phase == phaseAppending && s.archiver.nextIndex <= index
 	termAge := time.Duration(s.archiver.ageTicks) * tickInterval
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if peer := s.transport.links[id]; peer != nil && progress.Match < index {

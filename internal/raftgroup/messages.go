@@ -53,6 +53,8 @@ type envelope struct {
 	Lineage []historyStart
 	// Status is nil among appends unless it has changed.
 	Status *peerStatus
+	// OwnHead is the sender's hardState.OwnHead, or nil if that is zero.
+	OwnHead *wal.OwnHead
 }
 
 // peerStatus is what the choice of a leader and of the voters, and the compaction of the log, need to know about the sender.

@@ -662,8 +662,8 @@ func (z *discardRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
@@ -697,6 +697,15 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Status.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Status")
+			return
+		}
+	}
+	if z.OwnHead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OwnHead.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnHead")
 			return
 		}
 	}
@@ -831,6 +840,25 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OwnHead = nil
+		} else {
+			if z.OwnHead == nil {
+				z.OwnHead = new(wal.OwnHead)
+			}
+			bts, err = z.OwnHead.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnHead")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -857,6 +885,11 @@ func (z *envelope) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Status.Msgsize()
+	}
+	if z.OwnHead == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OwnHead.Msgsize()
 	}
 	return
 }

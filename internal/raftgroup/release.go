@@ -134,6 +134,8 @@ func (r *releaser) applyReleasedEntries() {
 // all other messages until the follower has applied it, and follows them, because it counts only up to the commit index.
 func (r *releaser) queueReleaseNotices() {
 	s := r.session
+	// A successor tolerates only one unknown object in the archive, so a notice is not deferred beyond the start of the next append.
+	isUrgent := !s.config.DeferCommitNotices || s.archiver.isAppending
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := s.transport.links[id]
 		released, _ := s.log.GetEntryID(min(r.index, progress.Next-1))
@@ -141,7 +143,7 @@ func (r *releaser) queueReleaseNotices() {
 			return
 		}
 		notice := message{Type: messageRelease, LogTerm: released.Term, Index: released.Index, Commit: uint64(released.Checksum)}
-		if len(peer.appends) > 0 || released.Index > peer.noticedIndex && !s.config.DeferCommitNotices {
+		if len(peer.appends) > 0 || released.Index > peer.noticedIndex && isUrgent {
 			peer.appends, peer.noticedIndex = append(peer.appends, notice), released.Index
 		}
 		if len(peer.otherMessages) > 0 {

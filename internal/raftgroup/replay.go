@@ -58,6 +58,8 @@ type replayer struct {
 	// listedHead is that of the last comparison. isReadingNewHead means that it is beyond the log, and that its first reads are in progress.
 	listedHead       walarchive.Head
 	isReadingNewHead bool
+	// hasListing means that the last listing has succeeded.
+	hasListing bool
 }
 
 type replayRun struct {
@@ -236,14 +238,16 @@ func (p *replayer) compareWithArchive() {
 func (p *replayer) locateHead(needsIntact bool, done func(head, intact walarchive.Head, err error)) {
 	s := p.session
 	var head, intact walarchive.Head
+	var isListed bool
 	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) error {
 		listed, err := s.config.Archive.ListHead(ctx)
-		if err == nil {
+		if isListed = err == nil; isListed {
 			s.post(func() { p.observeListedHead(listed) })
 			head, err = s.config.Archive.FindHeadFrom(ctx, listed)
 		}
 		return err
 	}, func(err error) {
+		p.hasListing = isListed
 		if !needsIntact || head.Generation == 0 || err == nil && !head.IsCorrupt {
 			done(head, intact, err)
 			return
@@ -261,6 +265,7 @@ func (p *replayer) observeListedHead(listed walarchive.Head) {
 	record, _ := p.session.projectArchiveRecord(lastIndex)
 	isBeyondLog := cmp.Or(cmp.Compare(listed.Generation, record.Generation), cmp.Compare(listed.FirstIndex, lastIndex)) > 0
 	p.listedHead, p.isReadingNewHead = listed, isBeyondLog && !listed.HasSameName(p.listedHead)
+	p.hasListing = true
 }
 
 // findIntactHead returns the newest entry of head's generation that an intact object authenticates, or the zero Head.

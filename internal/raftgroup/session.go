@@ -135,7 +135,7 @@ func (r *Replica) openSession() {
 			corruption = cmp.Or(corruption, errors.New("an earlier start has cut the log"))
 			r.discardedCorruption.Store(&corruption)
 		}
-		s.hardState = contents.hardState
+		s.hardState, s.writes.storedOwnHead = contents.hardState, contents.hardState.OwnHead
 		s.tail.load()
 		// A log that is known to be missing applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
 		appliedBeforeDeletion := r.recovery.takeAppliedBeforeDeletion()
@@ -175,6 +175,7 @@ func (s *session) tick() {
 		s.restart.retireOverride()
 		s.retireCut()
 		s.retireMissingHead()
+		s.writes.tick()
 		s.measurements.tick()
 		s.election.tick()
 		s.exports.closeIdle()

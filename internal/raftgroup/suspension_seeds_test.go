@@ -8,18 +8,13 @@ import (
 // runResumedCopies pauses the group, lets copies of it take over, and resumes it beside them. The archive is reachable, but may
 // be slow, and a firewall may have dropped the idle connections.
 func (m *archiveModel) runResumedCopies() {
-	runRequests := func(duration time.Duration) {
-		for endTime := m.Elapsed() + duration; m.Elapsed() < endTime; m.Run(m.SampleDuration(100 * time.Millisecond)) {
-			m.sendRequests()
-		}
-	}
-	runRequests(m.SampleDuration(time.Second))
+	m.runRequests(m.SampleDuration(time.Second))
 	for i, disk := range m.cloneDisks() {
 		m.members[i].Pause()
 		m.clone.members[i].file = m.file
 		m.clone.members[i].restartWithDisk(disk)
 	}
-	runRequests(minPause + m.SampleDuration(5*time.Second))
+	m.runRequests(minPause + m.SampleDuration(5*time.Second))
 	if m.SampleChance(0.7) {
 		m.archive.Latency, m.archive.WriteLatency = m.SampleDuration(750*time.Millisecond), m.SampleDuration(200*time.Millisecond)
 	}
@@ -30,9 +25,9 @@ func (m *archiveModel) runResumedCopies() {
 		}
 		m.After(m.SampleDuration(300*time.Millisecond), member.Resume)
 	}
-	runRequests(time.Second + m.SampleDuration(30*time.Second))
+	m.runRequests(time.Second + m.SampleDuration(30*time.Second))
 	m.archive.Latency, m.archive.WriteLatency = 0, 0
-	runRequests(5 * time.Second)
+	m.runRequests(5 * time.Second)
 	m.waitUntil(time.Minute, "either side has a complete archive", func() bool {
 		for _, leader := range []*testMember{m.findLeader(), m.clone.findLeader()} {
 			if leader != nil && leader.replica.Status().Archive.IsComplete {

@@ -63,6 +63,9 @@ func (t *transport) receive(received *envelope) {
 		}
 	}
 	s.restart.adoptOverride(received.Override)
+	if received.OwnHead != nil {
+		s.adoptOwnHead(received.OwnHead)
+	}
 	for i := range received.Messages {
 		if received.Messages[i].Type == messageRelease {
 			s.release.receiveReleaseNotice(&received.Messages[i])
@@ -170,6 +173,9 @@ func (t *transport) sendMessages(peerID uint64, messages *[]message, caller rpc.
 	sent := &envelope{
 		Address: s.replica.peers.makeAddress(peerID), Override: s.hardState.Override, Messages: *messages, Lineage: s.tail.lineage,
 		Applied: s.applied.Position.Index, Status: status,
+	}
+	if s.hardState.OwnHead.Generation != 0 {
+		sent.OwnHead = new(s.hardState.OwnHead)
 	}
 	if index := s.hardState.Membership.Position.Index; index != 0 && index <= t.links[peerID].applied {
 		sent.Address.Membership = nil

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,12 +19,17 @@ const (
 	maxUnreadableDoublings = 8
 )
 
+// headReadTicks leaves the time for a listing before the suspension.
+const headReadTicks = suspensionTicks - 3
+
 // readFailures finds the objects that a store which otherwise responds does not return, so that the leader replaces them.
 type readFailures struct {
 	// names is the argument of walarchive.Archive.WithUnreadableObjects, until the next snapshot or the end of a suspension.
 	names sync.Map
 	// replacementCount is the number of snapshots that have followed such failures since the last successful step of the scrub.
+	// The last of them ended at replacementTime.
 	replacementCount int
+	replacementTime  time.Duration
 
 	name      string
 	count     int
@@ -39,10 +45,14 @@ func (f *readFailures) record(err error, now time.Duration, isOwn bool) {
 	case readError.Name != f.name:
 		f.name, f.count, f.startTime = readError.Name, 1, now
 	default:
-		if f.count++; f.count >= minUnreadableCount && now-f.startTime >= minUnreadableTime<<min(f.replacementCount, maxUnreadableDoublings) {
+		if f.count++; f.count >= minUnreadableCount && now-f.startTime >= f.getReplacementDelay() {
 			f.names.Store(f.name, isOwn)
 		}
 	}
+}
+
+func (f *readFailures) getReplacementDelay() time.Duration {
+	return minUnreadableTime << min(f.replacementCount, maxUnreadableDoublings)
 }
 
 func isReadError(err error) bool {
@@ -50,12 +60,71 @@ func isReadError(err error) bool {
 	return matches
 }
 
-// A repair replaces an object that the store does not return. No number of failed reads proves that the object is lost, so the
+// diagnoseHead follows a failed read of the listed head. It is a separate call without a timeout, because a read that hangs has
+// used up that of its own call. Each request has one.
+func (a *archiver) diagnoseHead(readError error) {
+	s := a.session
+	if a.isDiagnosing {
+		return
+	}
+	a.isDiagnosing = true
+	listed, pauseCount := a.listedHead, a.callPauseCount
+	needsProof := a.isUnprovenHead(listed) && !a.isForeignName(listed)
+	var predecessor walarchive.Head
+	s.runArchiveCall(a.ctx, 0, func(ctx context.Context) error {
+		if needsProof {
+			predecessor = s.config.Archive.FindIntactPredecessor(ctx, listed)
+			return nil // Unless that proves the head, the leader waits, because a replay would need the same objects.
+		}
+		return a.archive.DiagnoseError(ctx, readError)
+	}, func(err error) {
+		a.isDiagnosing = false
+		if a.listedHead != listed || a.phase != phaseLocating && a.phase != phaseReading {
+			return
+		}
+		a.recordPredecessor(predecessor)
+		if _, isUnreadable := errors.AsType[*walarchive.UnreadableError](err); isUnreadable {
+			a.unreadableHead = &listed
+		} else if errors.Is(err, walarchive.ErrForeign) {
+			s.archiveHealth.cause = err.Error()
+			s.writerFence.observeOwnHead(pauseCount)
+		}
+	})
+}
+
+// recordPredecessor takes the result of Archive.FindIntactPredecessor, which proves the archive up to there if the log has it.
+func (a *archiver) recordPredecessor(predecessor walarchive.Head) {
+	s := a.session
+	own := s.getOwnHead()
+	if predecessor.Generation != 0 && s.relateEntry(predecessor.Last) <= relationCompacted &&
+		(own.Generation != predecessor.Generation || own.Last.Index < predecessor.Last.Index) {
+		s.recordOwnHead(predecessor)
+	}
+}
+
+// replaceHeadInsteadOfSuspending gives up the group's own head shortly before its failing reads would suspend the archive. The
+// new generation becomes complete without that object, and it fences a copy of the group, which a suspension does not.
+func (a *archiver) replaceHeadInsteadOfSuspending() {
+	health, listed := &a.session.archiveHealth, a.listedHead
+	isReadFailing := a.phase == phaseReading && a.isCalling || a.phase == phaseLocating && !a.isCalling && isReadError(health.lastError)
+	if isReadFailing && a.record.IsActive && health.failedTicks >= headReadTicks && a.unreadableHead == nil &&
+		listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
+		a.callCount++ // Abandons a read in progress.
+		a.phase, a.unreadableHead, a.isCalling, a.waitTicks = phaseLocating, &listed, false, 0
+	}
+}
+
+// A repair replaces an object that the store does not return intact. No number of failed reads proves that the object is lost, so the
 // leader deletes nothing, suspends nothing and keeps appending to the generation. It commits the start of the repair, so that
 // the next leader continues it, and uploads a snapshot, whose pruning removes the object. A wrong diagnosis costs only that upload.
 
 // handleUnreadableObject follows a failure of the scrub, or of locateSnapshot.
 func (a *archiver) handleUnreadableObject(err *walarchive.UnreadableError) {
+	// An object that seems corrupt is replaced at once, unless the last replacement has not helped.
+	if f := &a.readFailures; err.IsCorrupt && f.replacementCount > 0 && a.session.config.Loop.Monotonic()-f.replacementTime < f.getReplacementDelay() {
+		a.snapshots.waitTicks = suspendedRetryTicks
+		return
+	}
 	a.session.config.Logger.Warn("replacing an unreadable object of the archive", "error", err)
 	switch u := &a.snapshots; {
 	case !u.isLocated: // The next leader fails to locate the snapshot too, so this needs no entry.

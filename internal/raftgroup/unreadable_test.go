@@ -91,14 +91,21 @@ func TestFailedAppendDuringAReadOutageCausesNoSuspension(t *testing.T) {
 	g.checkConvergence()
 }
 
+// findFirstPartName returns the blob of the snapshot's first part.
+func (g *testGroup) findFirstPartName() (partName string) {
+	snapshot := testutil.Must(g.findLeader().replica.config.Archive.FindSnapshot(g.t.Context()))
+	g.archive.IsUnreadable = func(name string) bool { partName = name; return false }
+	testutil.Must(snapshot.ReadPart(g.t.Context(), snapshot.ListParts("")[0]))
+	g.archive.IsUnreadable = nil
+	return partName
+}
+
 // startRepair returns a group whose leader has begun to replace an intact part, and cannot store a manifest.
 func startRepair(t *testing.T) (g *testGroup, partName string) {
 	g = startArchivedGroup(t, 3)
 	g.commit(60)
 	g.Run(2 * time.Second)
-	snapshot := testutil.Must(g.findLeader().replica.config.Archive.FindSnapshot(t.Context()))
-	g.archive.IsUnreadable = func(name string) bool { partName = name; return false }
-	testutil.Must(snapshot.ReadPart(t.Context(), snapshot.ListParts("")[0]))
+	partName = g.findFirstPartName()
 	g.archive.IsUnreadable = func(name string) bool { return name == partName }
 	g.archive.InterceptCreate = func(_, name string, _ func()) bool { return strings.Contains(name, "/manifest/") }
 	g.Run(3 * minUnreadableTime)
@@ -316,37 +323,10 @@ func TestOwnUnreadableHeadDoesNotFenceTheLeader(t *testing.T) {
 	g.checkArchiveHasEverything()
 }
 
-func TestKnownIssueSuccessorWithALongerLogServesBesideAnUnreadableHead(t *testing.T) {
-	for _, test := range []struct {
-		name, substring string
-		seconds         testutil.Severity
-	}{
-		{"all objects", "/", testutil.Severity{Min: 15, Max: 18}},
-		{"log", "/log/", testutil.Severity{Min: 8, Max: 12}},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			g := startOvertakenGroup(t)
-			g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, test.substring) }
-			leader := g.findLeader()
-			for index := range 3 {
-				g.propose(leader, fmt.Sprint("fenced ", index))
-				g.Run(50 * time.Millisecond)
-			}
-			leader.Kill()
-			startTime := g.Elapsed()
-			var violation error
-			if g.RunUntil(time.Minute, func() bool { return g.findLeader() != nil && slices.Contains(g.findLeader().list.commands, "fenced 0") }) {
-				violation = fmt.Errorf("the group forks after %.0f s", (g.Elapsed() - startTime).Seconds())
-			}
-			testutil.ExpectFailure(t, violation, `the group forks after (\d+) s`, test.seconds)
-		})
-	}
-}
-
 // checkRestoreOnEmptyDisks ends the read faults, erases all disks, and returns an error if acknowledged commands are lost.
 func (g *testGroup) checkRestoreOnEmptyDisks() error {
 	g.restoreDisks()
-	g.archive.IsUnreadable, g.archive.InterceptRead, g.archive.UnreadableLatency = nil, nil, 0
+	g.endReadFaults()
 	if !g.RunUntil(time.Minute, func() bool { return g.findLeader() != nil }) {
 		g.overrideOnAdvice("")
 		g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
@@ -364,43 +344,47 @@ func (g *testGroup) commitEverySecond(commandCount int) {
 	}
 }
 
-func TestKnownIssueFailoverInAReadOutageSuspendsTheArchive(t *testing.T) {
-	g := startArchivedGroup(t, 3)
-	g.commit(5)
-	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, "/log/") }
-	leader := g.findLeader()
-	leader.restartWithDisk(leader.Disk.Clone())
-	g.commitEverySecond(30)
-	testutil.ExpectFailure(t, g.checkRestoreOnEmptyDisks(), `the restore loses (\d+) acknowledged commands`, testutil.Severity{Min: 1, Max: 30})
-}
-
-func TestKnownIssueFalseNotFoundStartsAGeneration(t *testing.T) {
-	g := startArchivedGroup(t, 3)
-	g.commit(5)
-	generation, startTime := g.findLeader().replica.Status().Archive.Generation, g.Elapsed()
-	g.archive.InterceptRead = func(_, name string) error {
-		if strings.Contains(name, "/blob/") && !strings.HasSuffix(name, "/") {
-			return walarchive.ErrNotFound
+func TestFalseCorruptionLosesNoCommand(t *testing.T) {
+	for faultName, injectFault := range map[string]func(*testGroup, string){
+		"denied": (*testGroup).denyReads,
+		"wrong bytes": func(g *testGroup, substring string) {
+			g.archive.IsReadCorrupted = func(name string) bool { return strings.Contains(name, substring) }
+		},
+	} {
+		for _, substring := range []string{"/", "/log/", "/blob/", "/manifest/"} {
+			t.Run(faultName+" "+substring, func(t *testing.T) {
+				g := startArchivedGroup(t, 3)
+				g.commit(5)
+				generation, manifestCount := g.findLeader().replica.Status().Archive.Generation, 0
+				g.archive.InterceptCreate = func(_, name string, _ func()) bool {
+					manifestCount += strings.Count(name, "/manifest/")
+					return false
+				}
+				injectFault(g, substring)
+				g.commitEverySecond(30)
+				if status := g.findLeader().replica.Status().Archive; status.IsComplete || status.Generation != generation || manifestCount > 3 {
+					t.Errorf("the status is %+v after %d snapshots, expected an incomplete generation %d after at most 3", status, manifestCount, generation)
+				}
+				if err := g.checkRestoreOnEmptyDisks(); err != nil {
+					t.Fatal(err)
+				}
+			})
 		}
-		return nil
 	}
-	var violation error
-	if g.RunUntil(time.Minute, func() bool { return g.findLeader().replica.Status().Archive.Generation > generation }) {
-		violation = fmt.Errorf("the leader gives up an intact generation after %.0f s", (g.Elapsed() - startTime).Seconds())
-	}
-	testutil.ExpectFailure(t, violation, `the leader gives up an intact generation after (\d+) s`, testutil.Severity{Min: 0, Max: 7})
 }
 
-func TestKnownIssueHangingHeadKeepsTheArchiveSuspended(t *testing.T) {
+func TestPartWithWrongBytesIsKeptUntilItIsReplaced(t *testing.T) {
 	g := startArchivedGroup(t, 3)
-	g.commit(5)
-	g.hangHeadReads()
-	g.restoreDisks(g.cloneDisks()...)
-	var violation error
-	if !g.RunUntil(5*time.Minute, func() bool { return g.findLeader() != nil && g.findLeader().replica.Status().Archive.IsComplete }) {
-		violation = fmt.Errorf("the archive stays incomplete, and suspended=%t", g.findLeader().replica.IsArchiveSuspended())
+	g.commit(60)
+	g.Run(2 * time.Second)
+	partName := g.findFirstPartName()
+	g.archive.IsReadCorrupted = func(name string) bool { return name == partName }
+	g.archive.InterceptCreate = func(_, name string, _ func()) bool { return strings.Contains(name, "/manifest/") }
+	g.awaitArchiveProblem("checksum")
+	g.commit(1)
+	if err := g.checkRestoreOnEmptyDisks(); err != nil {
+		t.Fatal(err)
 	}
-	testutil.ExpectFailure(t, violation, "the archive stays incomplete, and suspended=true")
 }
 
 func TestKnownIssueHangingReadsDelayAStart(t *testing.T) {

@@ -31,6 +31,19 @@ type writeQueue struct {
 	inProgress []writeRequest // not yet in the log store
 	isBusy     bool
 	startTime  time.Duration
+	// storedOwnHead is that of the last request with a hardState. The session's has differed from it for unstoredTicks.
+	storedOwnHead wal.OwnHead
+	unstoredTicks int
+}
+
+// tick stores a hardState.OwnHead that no write of entries has taken along.
+func (queue *writeQueue) tick() {
+	if queue.session.hardState.OwnHead == queue.storedOwnHead {
+		return
+	}
+	if queue.unstoredTicks++; queue.unstoredTicks >= ownHeadStoreTicks {
+		queue.storeHardState(nil)
+	}
 }
 
 // admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
@@ -52,6 +65,8 @@ func (queue *writeQueue) acceptAppend(m *raftpb.Message) {
 		s.hardState.Term, s.hardState.Vote = m.GetTerm(), m.GetVote()
 		request.hardState = new(s.hardState)
 		s.election.observeTerm()
+	} else if len(request.entries) > 0 && s.hardState.OwnHead != queue.storedOwnHead {
+		request.hardState = new(s.hardState)
 	}
 	if m.GetSnapshot() != nil {
 		request.install = s.downloads.current
@@ -74,6 +89,9 @@ func (queue *writeQueue) deliverResponses(m *raftpb.Message) {
 }
 
 func (queue *writeQueue) enqueue(request writeRequest) {
+	if request.hardState != nil {
+		queue.storedOwnHead, queue.unstoredTicks = request.hardState.OwnHead, 0
+	}
 	queue.requests = append(queue.requests, request)
 	queue.startWrite()
 }

@@ -16,7 +16,7 @@ import (
 var (
 	// ErrHeadChanged says that another writer was first, or that the store has restarted. FindHead gives the new head.
 	ErrHeadChanged = errors.New("the archive has changed")
-	// ErrCorrupt says that an object is corrupt or missing. Only a new generation repairs that.
+	// ErrCorrupt says that an object is corrupt or missing. Only a later snapshot repairs that.
 	ErrCorrupt = errors.New("the archive is corrupt")
 	// ErrPruned says that a newer snapshot has replaced the requested data.
 	ErrPruned = errors.New("the archive has pruned the data")
@@ -79,12 +79,16 @@ func New(options Options) (*Archive, error) {
 func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTag, error) {
 	data, err := a.store.Get(ctx, name)
 	if errors.Is(err, ErrNotFound) {
-		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, ErrNotFound)
+		return nil, objectTag{}, &CorruptObjectError{name, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, ErrNotFound)}
 	}
 	if err != nil {
 		return nil, objectTag{}, a.classifyReadError(ctx, name, err)
 	}
-	return a.cipher.decrypt(name, data)
+	plaintext, tag, err := a.cipher.decrypt(name, data)
+	if errors.Is(err, ErrCorrupt) {
+		err = &CorruptObjectError{name, err}
+	}
+	return plaintext, tag, err
 }
 
 // createObject stores an encrypted object. A conflict and a restart of the store are ErrHeadChanged too.

@@ -34,6 +34,19 @@ func runScrubCycles(t *testing.T, archive *Archive) (err error) {
 	return err
 }
 
+// commitRepair commits the state of createCompleteArchive, and reuses parts unless the diagnosis of scrubErr forbids that.
+func commitRepair(t *testing.T, archive *Archive, scrubErr error, info SnapshotInfo) *Snapshot {
+	writer, err := archive.BeginSnapshot(t.Context())
+	requireErrorIs(t, err, nil)
+	if unreadable, matches := errors.AsType[*UnreadableError](archive.DiagnoseError(t.Context(), scrubErr)); matches && unreadable.IsBlob {
+		writer.DisableReuse()
+	}
+	writeRecords(t, writer, makeRecords(100))
+	snapshot, err := writer.Commit(t.Context(), info)
+	requireErrorIs(t, err, nil)
+	return snapshot
+}
+
 func TestScrubberFindsEachCorruptOrMissingObject(t *testing.T) {
 	complete := createCompleteArchive(t)
 	requireErrorIs(t, runScrubCycles(t, newTestArchive(t, complete, 1)), nil)
@@ -49,8 +62,9 @@ func TestScrubberFindsEachCorruptOrMissingObject(t *testing.T) {
 				requireErrorIs(t, store.Delete(t.Context(), name), nil)
 			}
 			archive := newTestArchive(t, store, 1)
-			if err := runScrubCycles(t, archive); !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("error = %v for %s with isDeleted %t, expected ErrCorrupt", err, name, isDeleted)
+			scrubErr := runScrubCycles(t, archive)
+			if !errors.Is(scrubErr, ErrCorrupt) {
+				t.Fatalf("error = %v for %s with isDeleted %t, expected ErrCorrupt", scrubErr, name, isDeleted)
 			}
 
 			// Another leader repairs the archive.
@@ -59,7 +73,7 @@ func TestScrubberFindsEachCorruptOrMissingObject(t *testing.T) {
 			requireErrorIs(t, err, nil)
 			_, err = repairer.Append(t.Context(), found, 2, makeBatch(EntryID{Index: 20}, 1, "leader"))
 			requireErrorIs(t, err, nil)
-			requireState(t, commitSnapshot(t, repairer, makeRecords(100), SnapshotInfo{Generation: 2, Index: 21}), makeRecords(100))
+			requireState(t, commitRepair(t, repairer, scrubErr, SnapshotInfo{Generation: 2, Index: 21}), makeRecords(100))
 			requireErrorIs(t, runScrubCycles(t, repairer), nil)
 		}
 	}
@@ -73,8 +87,9 @@ func TestOneCorruptPartEndsTheReuseOfAll(t *testing.T) {
 	for _, part := range snapshot.parts {
 		store.Corrupt(archive.names.formatBlobName(part.blob))
 	}
-	requireErrorIs(t, runScrubCycles(t, archive), ErrCorrupt)
-	requireState(t, commitSnapshot(t, archive, makeRecords(100), SnapshotInfo{Generation: 1, Index: 8}), makeRecords(100))
+	scrubErr := runScrubCycles(t, archive)
+	requireErrorIs(t, scrubErr, ErrCorrupt)
+	requireState(t, commitRepair(t, archive, scrubErr, SnapshotInfo{Generation: 1, Index: 8}), makeRecords(100))
 }
 
 func TestCorruptUploadOfAnInterruptedSnapshotIsReplaced(t *testing.T) {

@@ -23,9 +23,9 @@
 //   - A snapshot exists once its manifest does. Manifests form one chain, and each names only blobs of its parent or of its own
 //     sequence number; see [SnapshotWriter].
 //   - Pruning deletes only what no later snapshot or replay needs, so a delayed deletion is harmless.
-//   - A corrupt or missing object is never repaired in place. The group starts a new generation, so a partly repaired archive
-//     cannot pass for a complete one. A [Scrubber] finds such objects while the group still has the data.
-//   - An object that is only unreadable may be intact. It is pruned like any other, once a snapshot has replaced it.
+//   - No object is repaired in place, so a partly repaired archive cannot pass for a complete one. A [Scrubber] finds the faults while
+//     the group still has the data. After a gap in the log or the loss of the snapshot, the group starts a new generation.
+//   - An object that is unreadable or seems corrupt may be intact. It is pruned like any other, once a snapshot has replaced it.
 //   - An object is valid only under its own name, CA and key. An intact object of another CA is [ErrForeign], and is not replaced.
 //
 // Package raftgroup decides what to append, and when a replica replays the archive.

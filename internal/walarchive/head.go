@@ -18,7 +18,8 @@ type Head struct {
 	IsSuspended            bool
 	// IsCorrupt says that the object is unreadable, so that Last and IsSuspended are unknown.
 	IsCorrupt bool
-	tag       objectTag
+	// Tag links the next object to this one.
+	Tag [tagSize]byte
 }
 
 // formatHeadName returns "" for an empty log.
@@ -79,7 +80,7 @@ func (a *Archive) FindIntactPredecessor(ctx context.Context, head Head) Head {
 		}
 		if object, err := a.readLogObject(ctx, position); err == nil {
 			head.FirstIndex = position.firstIndex
-			head.Last, head.IsSuspended, head.IsCorrupt, head.tag = object.Last, object.IsSuspended, false, object.tag
+			head.Last, head.IsSuspended, head.IsCorrupt, head.Tag = object.Last, object.IsSuspended, false, object.tag
 			return head
 		}
 	}
@@ -99,7 +100,7 @@ func (a *Archive) ReadHead(ctx context.Context, head Head) (Head, error) {
 	}
 	object, err := a.readLogObject(ctx, logPosition{head.Generation, head.FirstIndex})
 	if err == nil {
-		head.Last, head.IsSuspended, head.tag = object.Last, object.IsSuspended, object.tag
+		head.Last, head.IsSuspended, head.Tag = object.Last, object.IsSuspended, object.tag
 	} else if errors.Is(err, ErrCorrupt) {
 		head.IsCorrupt, err = true, a.CheckHead(ctx, head)
 	}
@@ -163,11 +164,11 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 	var previousTag objectTag
 	if generation == head.Generation {
 		next.FirstIndex = batch.Previous.Index + 1
-		previousTag = head.tag
+		previousTag = head.Tag
 	}
 	name := a.formatHeadName(next)
 	data, tag := a.cipher.encryptInPlace(name, compressPieces(encodeLogObject(previousTag, batch), a.parallelism))
-	next.tag = tag
+	next.Tag = tag
 	var newest [2]string
 	names, incarnation, err := a.createLogObject(ctx, head.Incarnation, name, data, len(newest))
 	if err != nil {

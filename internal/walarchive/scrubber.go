@@ -55,7 +55,8 @@ func (s *Scrubber) Step(ctx context.Context) error {
 		return err
 	}
 	if head.IsCorrupt {
-		return fmt.Errorf("%w: %s is unreadable", ErrCorrupt, s.archive.formatHeadName(head))
+		name := s.archive.formatHeadName(head)
+		return &CorruptObjectError{name, fmt.Errorf("%w: %s is unreadable", ErrCorrupt, name)}
 	}
 	err = s.verifyGeneration(ctx, head)
 	if errors.Is(err, ErrPruned) {
@@ -125,12 +126,7 @@ func (s *Scrubber) verifyParts(ctx context.Context) error {
 		if s.stepBytes >= maxBytes || index-start == scrubStepObjects {
 			return nil
 		}
-		_, err := s.snapshot.ReadPart(ctx, parts[index].name)
-		if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
-			// The missing blob tells every later writer not to reuse this snapshot's parts.
-			return errors.Join(err, s.archive.store.Delete(ctx, s.archive.names.formatBlobName(parts[index].blob)))
-		}
-		if err != nil {
+		if _, err := s.snapshot.ReadPart(ctx, parts[index].name); err != nil {
 			return err
 		}
 		s.stepBytes += parts[index].size

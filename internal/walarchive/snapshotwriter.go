@@ -25,8 +25,8 @@ type SnapshotWriter struct {
 	incarnation, sequence uint64
 	// parent is nil if there is no manifest, or if it is unreadable.
 	parent *Snapshot
-	// isParentIntact is false if a blob of the parent is missing, as the scrubber ensures for a corrupt one. Corruption
-	// rarely affects one object only, so all parts are then uploaded again.
+	// isParentIntact is false if a blob of the parent is missing, or after DisableReuse. Corruption rarely affects one
+	// object only, so all parts are then uploaded again.
 	isParentIntact bool
 	parentSequence uint64
 
@@ -211,7 +211,7 @@ func (w *SnapshotWriter) uploadBlob(ctx context.Context, name string, data []byt
 func (w *SnapshotWriter) Commit(ctx context.Context, info SnapshotInfo) (*Snapshot, error) {
 	a := w.archive
 	snapshot, err := w.createManifest(ctx, info)
-	if err := cmp.Or(w.undoForeignUpload(ctx), err); err != nil {
+	if err := cmp.Or(w.undoForeignUpload(ctx, info.Generation), err); err != nil {
 		return nil, err
 	}
 	if err := a.prune(ctx, snapshot, w.incarnation); err != nil {
@@ -220,11 +220,20 @@ func (w *SnapshotWriter) Commit(ctx context.Context, info SnapshotInfo) (*Snapsh
 	return snapshot, nil
 }
 
+// findHead accepts an unreadable head of the snapshot's generation, whose name shows that the log is not another CA's.
+func (w *SnapshotWriter) findHead(ctx context.Context, generation uint64) (Head, error) {
+	head, err := w.archive.FindHead(ctx)
+	if _, isReadError := errors.AsType[*ReadError](err); isReadError && head.Generation == generation {
+		return head, nil
+	}
+	return head, err
+}
+
 // undoForeignUpload deletes the writer's objects, and returns ErrForeign, if the log belongs to another CA. A bucket has no
 // incarnation, so its objects may have been replaced since BeginSnapshot.
-func (w *SnapshotWriter) undoForeignUpload(ctx context.Context) error {
+func (w *SnapshotWriter) undoForeignUpload(ctx context.Context, generation uint64) error {
 	a := w.archive
-	_, foreignErr := a.FindHead(ctx)
+	_, foreignErr := w.findHead(ctx, generation)
 	if !errors.Is(foreignErr, ErrForeign) {
 		return foreignErr
 	}
@@ -295,7 +304,7 @@ func (w *SnapshotWriter) checkCommit(ctx context.Context, snapshot *Snapshot) er
 	if err := a.checkBlobsExist(snapshot, stored); err != nil {
 		return fmt.Errorf("%w: a part was deleted during the upload: %s", ErrHeadChanged, err.Error())
 	}
-	head, err := a.FindHead(ctx)
+	head, err := w.findHead(ctx, snapshot.Generation)
 	if err == nil && head.Generation > snapshot.Generation {
 		return fmt.Errorf("%w: generation %d has replaced generation %d", ErrHeadChanged, head.Generation, snapshot.Generation)
 	}

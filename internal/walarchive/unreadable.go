@@ -21,12 +21,26 @@ func (e *ReadError) Error() string { return fmt.Sprintf("reading %s: %v", e.Name
 // Unwrap returns the store's error.
 func (e *ReadError) Unwrap() error { return e.cause }
 
-// UnreadableError says that an object keeps failing while the store returns another. That proves no corruption, so a writer
-// replaces the object by a later snapshot, and keeps appending to its generation.
+// CorruptObjectError is an ErrCorrupt for one object, which the store has denied or returned with wrong bytes. Either may be
+// a fault of the store's read path, so the object may be intact.
+type CorruptObjectError struct {
+	name  string
+	cause error
+}
+
+func (e *CorruptObjectError) Error() string { return e.cause.Error() }
+
+// Unwrap returns an error that wraps ErrCorrupt.
+func (e *CorruptObjectError) Unwrap() error { return e.cause }
+
+// UnreadableError says that an object seems corrupt, or keeps failing while the store returns another. Neither proves its loss, so
+// a writer replaces the object by a later snapshot, and keeps appending to its generation.
 type UnreadableError struct {
 	// IsBlob means that the replacement must reuse no part.
 	IsBlob bool
-	cause  error
+	// IsCorrupt means that the cause is a CorruptObjectError.
+	IsCorrupt bool
+	cause     error
 }
 
 func (e *UnreadableError) Error() string { return e.cause.Error() }
@@ -40,9 +54,12 @@ func (a *Archive) WithUnreadableObjects(names *sync.Map) *Archive {
 	return &view
 }
 
-// DiagnoseError takes an error of the archive without this view. It returns an UnreadableError for an object that counts as
-// corrupt in the view.
+// DiagnoseError takes an error of the archive without this view. It returns an UnreadableError for an object that is corrupt,
+// or counts as corrupt in the view.
 func (a *Archive) DiagnoseError(ctx context.Context, err error) error {
+	if corruption, isCorrupt := errors.AsType[*CorruptObjectError](err); isCorrupt {
+		return &UnreadableError{IsBlob: strings.HasPrefix(corruption.name, a.names.blobPrefix), IsCorrupt: true, cause: err}
+	}
 	if readError, isReadError := errors.AsType[*ReadError](err); isReadError {
 		if classified := a.classifyReadError(ctx, readError.Name, readError.cause); errors.Is(classified, ErrCorrupt) {
 			return &UnreadableError{IsBlob: strings.HasPrefix(readError.Name, a.names.blobPrefix), cause: err}

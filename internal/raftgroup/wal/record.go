@@ -48,6 +48,8 @@ type HardState struct {
 	Membership Membership
 	// MissingHead is the latest head of the archive that the replica has known to be beyond its log, until it is ready.
 	MissingHead ArchiveHead
+	// OwnHead is the latest that the replica knows. The stored one may be outdated.
+	OwnHead OwnHead
 }
 
 const (
@@ -68,7 +70,9 @@ func (h *HardState) encodeRecord() logRecord {
 	if h.IsCut {
 		flags |= flagCut
 	}
-	if h.MissingHead != (ArchiveHead{}) {
+	if h.OwnHead != (OwnHead{}) {
+		record.data = slices.Concat([]byte{flags}, rpc.Encode(&h.Membership), rpc.Encode(&h.MissingHead), rpc.Encode(&h.OwnHead))
+	} else if h.MissingHead != (ArchiveHead{}) {
 		record.data = slices.Concat([]byte{flags}, rpc.Encode(&h.Membership), rpc.Encode(&h.MissingHead))
 	} else if h.Membership != (Membership{}) {
 		record.data = append([]byte{flags}, rpc.Encode(&h.Membership)...)
@@ -89,7 +93,10 @@ func (r *logRecord) decodeHardState() (state HardState, err error) {
 		rest, err = state.Membership.UnmarshalMsg(r.data[1:])
 	}
 	if err == nil && len(rest) > 0 {
-		_, err = state.MissingHead.UnmarshalMsg(rest)
+		rest, err = state.MissingHead.UnmarshalMsg(rest)
+	}
+	if err == nil && len(rest) > 0 {
+		_, err = state.OwnHead.UnmarshalMsg(rest)
 	}
 	return state, err
 }

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file types.go -o types_gen.go -io=false -tests=false
-//msgp:vartuple Position Membership GenerationStart ArchiveHead
+//msgp:vartuple Position Membership GenerationStart ArchiveHead OwnHead
 
 // Position identifies a log entry.
 type Position struct {
@@ -36,6 +36,17 @@ type ArchiveHead struct {
 	// Term and Checksum are 0 if the entry's object is unreadable. Index is then the first of that object.
 	Term, Index uint64
 	Checksum    uint32
+}
+
+// OwnHead is an intact walarchive.Head whose entries are the group's. Its zero value is none.
+type OwnHead struct {
+	Incarnation, Generation, FirstIndex uint64
+	Last                                Position
+	Checksum                            uint32
+	IsSuspended                         bool
+	Tag                                 [16]byte
+	// IsOvertaken means that a leader has listed a later object, which neither it nor an earlier leader has written.
+	IsOvertaken bool
 }
 
 // GenerationStart is the payload of an EntryGeneration.

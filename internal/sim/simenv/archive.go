@@ -27,6 +27,8 @@ type ArchiveServer struct {
 	IsUnreadable func(name string) bool
 	// UnreadableLatency is added to the duration of a read of such an object.
 	UnreadableLatency time.Duration
+	// IsReadCorrupted, unless it is nil, selects the intact objects that are returned with a wrong bit.
+	IsReadCorrupted func(name string) bool
 	// InterceptCreate, unless it is nil, sees each create. If it returns true, the caller gets an error, and the object
 	// arrives only when deliver is called.
 	InterceptCreate func(from, name string, deliver func()) bool
@@ -128,7 +130,11 @@ func (c archiveClient) Get(ctx context.Context, name string) ([]byte, error) {
 		c.process.workDuration += c.server.UnreadableLatency
 		return nil, errors.New("the archive cannot read the object")
 	}
-	return c.server.Store.Get(ctx, name)
+	data, err := c.server.Store.Get(ctx, name)
+	if err == nil && c.server.IsReadCorrupted != nil && c.server.IsReadCorrupted(name) {
+		data[len(data)/2] ^= 1
+	}
+	return data, err
 }
 
 func (c archiveClient) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {

@@ -37,6 +37,7 @@ func listArchiveMutations() []mutation {
 			"suspension beside another writer", "raftgroup/suspension.go", "return !f.isFenced && f.waitTicks <= 0 &&", "return true ||",
 			raftTests, "TestResumedGroup", "fork",
 		},
+		{"unproven head taken for the group's", "raftgroup/ownhead.go", "return listed.Generation == a.record.Generation && (", "return false && (", raftTests, "TestCopySeeds", "fork at|stale read"},
 		{"generation of an unchecked history", "raftgroup/archiver.go", "if s.isHistoryUnchecked() {", "if false {", raftTests, seeds, "timeout of|but acknowledged"},
 		{
 			"unchecked history supersedes a disk", "raftgroup/unchecked.go", "return r.isUnchecked() && excludesPosition(", "return false && excludesPosition(",

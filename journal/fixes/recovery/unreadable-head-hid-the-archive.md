@@ -30,13 +30,14 @@ That case now equals an archive that is unreachable at the start.
 **Rejected.** Remembering the name before any read. That misses a later generation, and the name would keep the authenticated head of a single entry from being recorded.
 
 **Failed attempt.** With the listing as a third call, the simulation drew other random delays, and two tests of a slow archive failed. They depend on the moment of the disk loss: one then lost no command, and one 272 instead of
-at most 161. In the latter, appends of 8 s fall behind the compaction of the test's short log, so the leader keeps starting generations, with or without this fix. The bound of two appends does not hold in that state.
+at most 161. In the latter, appends of 8 s fall behind the compaction of the test's short log, so the leader keeps starting generations, with or without this fix. That was [another bug](../replication/compaction-outran-a-slow-archive.md).
 
 **Cost.** If all reads hang, a replica that is behind the listing waits for up to six requests of 10 s.
 
-**What remains.** A leader diagnoses an unreadable head within the call that has read it, so a head whose read hangs is never replaced, and the archive stays suspended.
+**The same mistake in the leader.** It diagnosed an unreadable head within the call that had read it, so a head whose read hung was never replaced, and the archive stayed suspended. That diagnosis is now a call of
+its own too, and [most leaders need no read](../../own-head.md).
 
-**Tests.** `TestOldDisksWaitForReadsThatFailSlowly`, `TestOverrideGivesUpOnlyAHeadWhoseReadHangs`, `TestKnownIssueHangingHeadKeepsTheArchiveSuspended`.
+**Tests.** `TestOldDisksWaitForReadsThatFailSlowly`, `TestOverrideGivesUpOnlyAHeadWhoseReadHangs`, `TestHangingHeadIsReplaced`.
 
 **Open, and caused by the wait for the first reads.** In a later independent test (model-labelled), all reads hung and a group with one lagging and one empty replica was down for 62 s instead of 7. `recover` gave up after its 20 s,
 and its override took effect 10 to 20 s later. One shared timeout for the search of an intact object should shorten that. The wait stays, because without it old disks serve. `TestKnownIssueHangingReadsDelayAStart` shows the delay.

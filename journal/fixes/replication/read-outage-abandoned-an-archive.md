@@ -26,9 +26,9 @@ It needed `recover` in 5 of 6 runs before the fix, and returned by itself in 6 o
 
 **Cost.** A wrong diagnosis costs one snapshot. The 8 s double with each one that has not helped, so an outage of all blobs for 512 s causes at most 6.
 
-**What remains.** A new leader, or one whose append arrives without a response, must read the head before it can append. If that fails for 1.8 s, it suspends the archive, as in any outage. An object that the store returns with a wrong
-checksum, or denies with `NoSuchKey`, counts as lost at once. In an independent test (model-labelled), one leader restart in an outage of the log's reads, and then a loss of the disks, cost 59 of 69 accounts.
-`TestKnownIssueFailoverInAReadOutageSuspendsTheArchive` and `TestKnownIssueFalseNotFoundStartsAGeneration` record both.
+**What this fix left.** A new leader, or one whose append arrived without a response, had to read the head before it could append, and suspended the archive after 1.8 s. In an independent test (model-labelled), one
+leader restart in an outage of the log's reads, and then a loss of the disks, cost 59 of 69 accounts. [The replicas now remember the head](../../own-head.md), which `TestLeaderChangeInAReadOutageCausesNoSuspension` and
+`TestUnknownOwnHeadIsReplacedDuringAReadOutage` show. [Wrong bytes and a false `NoSuchKey`](false-corruption-ended-a-generation.md) also counted as a loss.
 
 **Tests.** `TestPartialReadOutageLosesNoCommand`, `TestUnreadablePartIsKeptUntilItIsReplaced`, `TestNextLeaderContinuesARepair`, `TestOldDisksReturnAfterAnUnreadableHeadWasReplaced`,
 `TestReplacementsThatDoNotHelpBecomeRare`, `TestFailedAppendDuringAReadOutageCausesNoSuspension`, `TestUnreadableSeeds`, `TestArchiveWithoutAReadableObjectIsReplaced`.

@@ -22,7 +22,7 @@
 
 **Rejected.** Comparing the name with the log's last index, which grows with the new leader's own proposals. Using the reports' released index, which also counts uncommitted suspensions.
 
-**What remains.** If the group's log reaches the index of the copy's head, the name proves nothing. The successor takes that head for its own after 8 s beside readable objects, and suspends the archive after 15 s otherwise.
-A fence that the group commits would close that, and needs a new kind of entry.
+**A longer log.** If the group's log reached the index of the copy's head, the successor still took that head for its own after 8 s beside readable objects, and suspended the archive after 15 s otherwise.
+The guess was that this needs a committed fence. [The replicas now remember their last head](../../own-head.md) instead.
 
-**Tests.** `TestSuccessorOfAFencedLeaderWaitsForAHeadBeyondItsLog` (1 and 3), `TestOwnUnreadableHeadDoesNotFenceTheLeader`, `TestRestartedLeaderServesDuringAReadOutage`, `TestKnownIssueSuccessorWithALongerLogServesBesideAnUnreadableHead`.
+**Tests.** `TestSuccessorOfAFencedLeaderWaitsForAHeadBeyondItsLog` (1 and 3), `TestOwnUnreadableHeadDoesNotFenceTheLeader`, `TestRestartedLeaderServesDuringAReadOutage`, `TestSuccessorWithALongerLogWaitsForAnUnreadableHead`, `TestSuccessorOfAnUnawareLeaderWaitsForAnUnreadableHead`, `TestCopySeeds`.

@@ -1,0 +1,328 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+// failReads makes the objects whose names contain substring unreadable.
+func (g *testGroup) failReads(substring string) {
+	g.archive.IsUnreadable = func(name string) bool { return strings.Contains(name, substring) }
+}
+
+// denyReads makes the store deny that the objects whose names contain substring exist, although it lists them.
+func (g *testGroup) denyReads(substring string) {
+	g.archive.InterceptRead = func(_, name string) error {
+		if strings.Contains(name, substring) && !strings.HasSuffix(name, "/") {
+			return walarchive.ErrNotFound
+		}
+		return nil
+	}
+}
+
+func (g *testGroup) endReadFaults() {
+	g.archive.IsUnreadable, g.archive.IsReadCorrupted, g.archive.InterceptRead, g.archive.UnreadableLatency = nil, nil, nil, 0
+}
+
+// checkNoReplicaApplies runs the group for duration.
+func (g *testGroup) checkNoReplicaApplies(command string, duration time.Duration) {
+	g.t.Helper()
+	startTime := g.Elapsed()
+	if g.RunUntil(duration, func() bool {
+		return slices.ContainsFunc(g.members, func(member *testMember) bool { return slices.Contains(member.list.commands, command) })
+	}) {
+		g.t.Fatalf("the group forks after %v", g.Elapsed()-startTime)
+	}
+}
+
+// failNextAppend lets the next append arrive, and kills the leader before it gets the response.
+func (g *testGroup) failNextAppend() (killed *testMember) {
+	leader, hasArrived := g.findLeader(), false
+	g.archive.InterceptCreate = func(_, name string, deliver func()) bool {
+		if hasArrived = walarchive.IsLogName(name); hasArrived {
+			deliver()
+		}
+		return hasArrived
+	}
+	g.propose(leader, "appended without a response")
+	g.waitUntil(time.Second, "the append arrives", func() bool { return hasArrived })
+	leader.Kill()
+	g.archive.InterceptCreate = nil
+	return leader
+}
+
+func TestSuccessorWithALongerLogWaitsForAnUnreadableHead(t *testing.T) {
+	for faultName, injectFault := range map[string]func(*testGroup){
+		"all objects": func(g *testGroup) { g.failReads("/") },
+		"log":         func(g *testGroup) { g.failReads("/log/") },
+		"head":        func(g *testGroup) { g.failReads(g.listObjectNames("/log/")[0]) },
+		"hanging log": func(g *testGroup) { g.failReads("/log/"); g.archive.UnreadableLatency = archiveCallTimeout },
+		"denied log":  func(g *testGroup) { g.denyReads("/log/") },
+	} {
+		for _, commands := range [][]string{{"first"}, {"first", "second"}} {
+			for _, restartsAll := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, %d appends, full restart=%t", faultName, len(commands), restartsAll), func(t *testing.T) {
+					g := startGroupOvertakenBy(t, commands...)
+					injectFault(g)
+					leader := g.findLeader()
+					for index := range 3 {
+						g.propose(leader, fmt.Sprint("fenced ", index))
+						g.Run(400 * time.Millisecond)
+					}
+					if leader.Kill(); restartsAll {
+						g.restoreDisks(g.cloneDisks()...)
+					}
+					g.checkNoReplicaApplies("fenced 0", 2*time.Minute)
+					g.endReadFaults()
+					leader.Start()
+					g.Run(5 * archiveCallTimeout)
+					g.checkConvergence()
+				})
+			}
+		}
+	}
+}
+
+// No replica knows of the copy here, because the leader dies before any response of the store.
+func TestSuccessorOfAnUnawareLeaderWaitsForAnUnreadableHead(t *testing.T) {
+	g := startOvertakenGroup(t)
+	g.failReads("/log/")
+	leader := g.findLeader()
+	g.Block(leader.Name, simenv.ArchiveName)
+	for index := range 3 {
+		g.propose(leader, fmt.Sprint("fenced ", index))
+		g.Run(50 * time.Millisecond)
+	}
+	leader.Kill()
+	g.checkNoReplicaApplies("fenced 0", 2*time.Minute)
+	g.Heal()
+	g.endReadFaults()
+	leader.Start()
+	g.checkConvergence()
+}
+
+func TestSuccessorWaitsForAnUnreadableGenerationOfACopy(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	leader, generation := g.findLeader(), g.findLeader().replica.Status().Archive.Generation
+	archive := leader.replica.config.Archive
+	testutil.Must(archive.Append(t.Context(), testutil.Must(archive.FindHead(t.Context())), generation+1, walarchive.Batch{}))
+	g.failReads("/")
+	g.propose(leader, "fenced")
+	g.Run(50 * time.Millisecond)
+	leader.Kill()
+	g.checkNoReplicaApplies("fenced", 2*time.Minute)
+}
+
+func TestOverrideGivesUpAnUnprovenHead(t *testing.T) {
+	g := startOvertakenGroup(t)
+	g.failReads("/log/")
+	leader := g.findLeader()
+	for index := range 3 {
+		g.propose(leader, fmt.Sprint("fenced ", index))
+		g.Run(50 * time.Millisecond)
+	}
+	leader.restartWithDisk(leader.Disk.Clone())
+	g.Run(10 * time.Second)
+	g.awaitArchiveProblem("a copy of the group may have changed the archive")
+	if diagnosis := g.awaitDiagnosis(leader); diagnosis.IsServing || diagnosis.Progress != "" {
+		t.Fatalf("the diagnosis %+v rejects an override", diagnosis)
+	}
+	leader.replica.OverrideRestartRule()
+	g.acknowledged = g.acknowledged[:5]
+	g.commit(1)
+	g.endReadFaults()
+	g.checkArchiveHasEverything()
+}
+
+func TestLeaderChangeInAReadOutageCausesNoSuspension(t *testing.T) {
+	for _, substring := range []string{"/", "/log/"} {
+		for _, latency := range []time.Duration{0, archiveCallTimeout} {
+			for _, restartsAll := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, latency=%v, full restart=%t", substring, latency, restartsAll), func(t *testing.T) {
+					g := startArchivedGroup(t, 3)
+					g.commit(5)
+					g.failReads(substring)
+					g.archive.UnreadableLatency = latency
+					leader, generation := g.findLeader(), g.findLeader().replica.Status().Archive.Generation
+					if restartsAll {
+						g.Run((ownHeadStoreTicks + 2) * tickInterval)
+						g.restoreDisks(g.cloneDisks()...)
+					} else {
+						leader.restartWithDisk(leader.Disk.Clone())
+					}
+					for range 30 {
+						g.commitEverySecond(1)
+						if replica := g.findLeader().replica; replica.IsArchiveSuspended() || replica.Status().Archive.Generation != generation {
+							t.Fatalf("the status is %+v, expected an active generation %d", replica.Status().Archive, generation)
+						}
+					}
+					if err := g.checkRestoreOnEmptyDisks(); err != nil {
+						t.Fatal(err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestUnknownOwnHeadIsReplacedDuringAReadOutage(t *testing.T) {
+	for _, latency := range []time.Duration{0, archiveCallTimeout} {
+		t.Run(latency.String(), func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.commit(5)
+			g.failReads("/log/")
+			g.archive.UnreadableLatency = latency
+			startTime := g.Elapsed()
+			g.failNextAppend().Start()
+			if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
+				t.Errorf("the command took %v of virtual time, expected at most 4s", g.Elapsed()-startTime)
+			}
+			g.commitEverySecond(30)
+			if err := g.checkRestoreOnEmptyDisks(); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestKnownIssueDeathDuringAnAppendInAReadOutageSuspendsTheArchive(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.failReads("/")
+	g.failNextAppend().Start()
+	g.commitEverySecond(30)
+	testutil.ExpectFailure(t, g.checkRestoreOnEmptyDisks(), `the restore loses (\d+) acknowledged commands`, testutil.Severity{Min: 1, Max: 30})
+}
+
+func TestHangingHeadIsReplaced(t *testing.T) {
+	for _, isSuspended := range []bool{false, true} {
+		t.Run(fmt.Sprint("suspended=", isSuspended), func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.commit(5)
+			if g.archive.IsDown = isSuspended; isSuspended {
+				g.commit(1)
+				g.archive.Store.Restart() // The replicas know no head of this incarnation.
+			}
+			g.hangHeadReads()
+			g.archive.IsDown = false
+			g.restoreDisks(g.cloneDisks()...)
+			g.waitUntil(2*time.Minute, "the archive is complete", func() bool { return g.findLeader() != nil && g.findLeader().replica.Status().Archive.IsComplete })
+			g.checkArchiveHasEverything()
+		})
+	}
+}
+
+// The followers get a deferred notice only with the next entry, and none follows here.
+func TestSuccessorServesAfterTwoAppendsWithDeferredNotices(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.archive = simenv.NewArchiveServer()
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.DeferCommitNotices = true }
+	}
+	g.startAll()
+	g.awaitCompleteArchive()
+	g.failReads("/")
+	g.archive.WriteLatency = 20 * time.Millisecond
+	leader, objectCount := g.findLeader(), len(g.listObjectNames("/log/"))
+	for index := range 2 {
+		g.propose(leader, fmt.Sprint("pipelined ", index))
+		g.Run(10 * time.Millisecond)
+	}
+	g.waitUntil(time.Second, "both appends arrive", func() bool { return len(g.listObjectNames("/log/")) == objectCount+2 })
+	leader.Kill()
+	g.commit(1)
+}
+
+// The stored hardState.OwnHead is several appends old here.
+func TestIntactPredecessorProvesAnUnreadableHead(t *testing.T) {
+	for name, injectFault := range map[string]func(*testGroup){
+		"corrupt":    func(g *testGroup) { g.corruptObject("/log/", 0) },
+		"unreadable": func(g *testGroup) { g.failReads(g.listObjectNames("/log/")[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.archive.WriteLatency = 20 * time.Millisecond
+			for index := range 2 {
+				g.propose(g.findLeader(), fmt.Sprint("pipelined ", index))
+				g.Run(10 * time.Millisecond)
+			}
+			g.Run(50 * time.Millisecond)
+			injectFault(g)
+			g.restoreDisks(g.cloneDisks()...)
+			g.commit(1)
+			g.checkArchiveHasEverything()
+		})
+	}
+}
+
+// TestCopySeeds lets the reads of the archive fail, hang or deny objects while a group resumes beside its copy, and while the
+// leaders of both change. Listings and writes work.
+func TestCopySeeds(t *testing.T) {
+	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+max(*archiveSeedCount/2, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := startArchiveModel(t, seed)
+			m.runCopiesInAReadOutage()
+			m.checkArchiveHasEverything()
+		})
+	}
+}
+
+func (m *archiveModel) runRequests(duration time.Duration) {
+	for endTime := m.Elapsed() + duration; m.Elapsed() < endTime; m.Run(m.SampleDuration(100 * time.Millisecond)) {
+		m.sendRequests()
+	}
+}
+
+func (m *archiveModel) runCopiesInAReadOutage() {
+	m.runRequests(m.SampleDuration(time.Second))
+	for i, disk := range m.cloneDisks() {
+		m.members[i].Pause()
+		m.clone.members[i].restartWithDisk(disk)
+	}
+	m.runRequests(minPause + m.SampleDuration(time.Second))
+	m.waitUntil(time.Minute, "the copy serves", func() bool { return m.clone.findLeader() != nil })
+	substring := sampleElement(m, []string{"/", "/log/"})
+	if m.SampleChance(0.25) {
+		m.denyReads(substring)
+	} else {
+		m.failReads(substring)
+		m.archive.UnreadableLatency = sampleElement(m, []time.Duration{0, 0, time.Second, archiveCallTimeout})
+	}
+	m.logFault("read outage of "+substring, m.members[0])
+	for _, member := range m.members {
+		member.Resume()
+	}
+	for range 4 {
+		m.runRequests(m.SampleDuration(20 * time.Second >> m.Random.IntN(8)))
+		g, restartsAll := sampleElement(m, []*testGroup{m.testGroup, m.testGroup, m.clone}), m.SampleChance(0.2)
+		for _, member := range g.members {
+			if s := member.replica.session; restartsAll || s != nil && s.leaderTerm != 0 {
+				m.logFault("power loss", member)
+				member.CutPower()
+				m.After(m.SampleDuration(2*time.Second), member.Start)
+			}
+		}
+	}
+	m.runRequests(20 * time.Second)
+	m.endReadFaults()
+	m.runRequests(5 * time.Second)
+	m.waitUntil(5*time.Minute, "either side has a complete archive", func() bool {
+		return slices.ContainsFunc([]*testMember{m.findLeader(), m.clone.findLeader()}, func(leader *testMember) bool {
+			return leader != nil && leader.replica.Status().Archive.IsComplete
+		})
+	})
+	for _, member := range m.clone.members {
+		member.Kill()
+	}
+	m.RunUntil(5*time.Minute, func() bool { return m.findLeader() != nil })
+	m.checkRepair()
+}

@@ -1,0 +1,48 @@
+# A leader that cannot read the archive's head
+
+## Problem
+A new leader had to read the newest object of the archive: to learn who wrote it, and for the tag that links the next object to it. Independent tests (model-labelled), on MinIO behind a proxy
+that failed or delayed GETs, showed three results of a leader change in such an outage:
+
+1. [A fork](fixes/replication/successor-of-a-fenced-leader-suspended.md). The leader took a copy's head for its own if its log reached that index.
+2. [A suspension for the whole outage](fixes/replication/read-outage-abandoned-an-archive.md), after which a loss of the disks cost 59 of 69 accounts.
+3. [A suspension for good](fixes/recovery/unreadable-head-hid-the-archive.md), if the head's read hung.
+
+## Options
+| Option | Outcome |
+|---|---|
+| The fenced leader commits a fence entry | A new kind of entry. It misses a leader that dies before the store has responded. Rejected on paper. |
+| The fenced leader only tells its followers | The same gap. Kept as an addition; see below. |
+| Compare the size or ETag in a listing | Exact, but an ETag is no hash of the content with server-side encryption, and all stores need another listing. Rejected on paper. |
+| Append an object that overlaps the unknown head | It needs no tag. But its name differs from the one that a copy's next append has, so the conditional create no longer decides between them. Rejected on paper. |
+| Count the length of the log as proof, as before | It grows with each fenced proposal and each election. |
+| **The replicas remember the last head that a leader has written** | Chosen. |
+
+The last option reverses the burden of proof. A head is the group's only if it starts at most one entry after what some replica knows to be archived, and otherwise the leader waits without a timeout.
+
+## Design
+- `hardState.OwnHead` has the name, the last entry and the tag. Each envelope carries it, and the next write of entries stores it. An idle replica stores it after 0.5 s.
+  Both are optional fields, which earlier programs ignore.
+- A leader that lists that head appends to it without a read.
+- One unknown object may follow, because a leader can die during an append. If its reads fail for 1.5 s, the leader starts a generation instead of a suspension, because only a write fences a copy.
+  That generation needs no read of the log, so it becomes complete during the outage.
+- A leader whose append the store has rejected sets `IsOvertaken`, which withdraws that allowance from its successors.
+- A readable predecessor of the head is proof too. It covers a corrupt head after a power loss, when the stored value is several appends old.
+- An unreadable head of a later generation fences the leader if the store's incarnation is that of `OwnHead`. Otherwise it may be another CA's, and costs 15 s as before.
+
+## What the simulation found
+`TestCopySeeds` resumes a group beside its copy while reads fail, hang or deny objects, and cuts the power of leaders and of whole groups.
+
+- After a restart, the time of the failed reads before the election made the leader suspend before its first listing.
+- An unchecked history defers its generation. It then read the hanging head again, and served for 10 s without fencing the copy (2 of the first 20 seeds). It now starts the generation at the check.
+- Denied reads made a leader start a generation every 7 ms; see [that bug](fixes/replication/false-corruption-ended-a-generation.md).
+
+## Cost
+- About 60 bytes for each envelope, and about 120 for each write of the log. One more fsync when a group becomes idle.
+- A shard's leader sends a deferred release notice when it starts the next append before the next entry. Without that, the followers were two objects behind after pipelined appends.
+- A group waits until reads work, instead of 15 s, if its replicas are two or more appends behind. That takes a read outage together with a power loss of all replicas under load, or with a leader that is cut off from its
+  followers but not from the store. `recover` ends the wait.
+
+## What remains
+The allowance of one object is a guess. A copy that starts from a disk has acknowledged nothing with its first append, so the guess is safe. A clone of running machines acknowledges with its first. It forks if it
+has appended exactly once, and the original's leader has committed an entry and dies before the store has responded.
