@@ -148,7 +148,7 @@ func (a *archiver) locateSnapshot() {
 	isActive := a.record.IsActive // Otherwise a new generation gives up no complete backup.
 	a.callSnapshotStore(func(ctx context.Context) (err error) {
 		snapshot, err = a.session.config.Archive.FindSnapshot(ctx)
-		if _, isOneObject := errors.AsType[*walarchive.CorruptObjectError](err); !(isOneObject && isActive) && errors.Is(err, walarchive.ErrCorrupt) {
+		if _, isOneObject := errors.AsType[*walarchive.CorruptObjectError](err); (!isOneObject || !isActive) && errors.Is(err, walarchive.ErrCorrupt) {
 			return nil // advanceSnapshots treats it as missing.
 		}
 		return err

@@ -87,7 +87,7 @@ func TestOverrideOnReadyReplicaActsOnlyIfTheGroupIsLost(t *testing.T) {
 			}
 			override := func() {
 				outcome := new(errPending)
-				survivor.Process().Post(func() { survivor.replica.OverrideUnlessServing(func(err error) { *outcome = err }) })
+				survivor.Process().Post(func() { survivor.replica.OverrideUnlessServing(t.Context(), func(err error) { *outcome = err }) })
 				requireErrorIs(t, g.awaitOutcome(outcome), nil)
 				g.checkConvergence()
 			}

@@ -181,7 +181,8 @@ func (r *Replica) listOmissions(conditions map[uint64]*condition) (sentences []s
 			sentences = append(sentences, fmt.Sprintf("Replica %d has set %s aside, which is left out.", id, strings.Join(current.SupersededNames, ", ")))
 		}
 	}
-	if s := r.session; s != nil && s.config.Archive != nil && (s.archiveHealth.lastError != nil || s.replay.readError != nil) {
+	if s := r.session; s != nil && s.config.Archive != nil &&
+		(s.archiveHealth.lastError != nil || s.replay.readError != nil || s.archiveHealth.failedTicks >= suspensionTicks) {
 		sentences = append(sentences, fmt.Sprintf("What only the WAL archive has is left out, because %s.", s.replay.describeArchive()))
 	}
 	return sentences

@@ -94,7 +94,7 @@ func TestOverrideOnARestartedFollowerSparesAGroupThatServes(t *testing.T) {
 	_, followers := g.splitRoles()
 	follower, outcome := followers[0], new(errPending)
 	follower.restartWithDisk(follower.Disk)
-	follower.Process().Post(func() { follower.replica.OverrideUnlessServing(func(err error) { *outcome = err }) })
+	follower.Process().Post(func() { follower.replica.OverrideUnlessServing(t.Context(), func(err error) { *outcome = err }) })
 	requireErrorIs(t, g.awaitOutcome(outcome), nil)
 	g.commit(1)
 	if g.checkConvergence(); slices.Contains(follower.list.commands, "override") {

@@ -175,6 +175,7 @@ func (rule *restartRule) overrideVoters(term uint64) (isChanged bool) {
 	if s.voters.getCount() <= s.replica.peers.getListedCount() && s.voters.isVoter(newestID) {
 		return false
 	}
+	rule.observeDataChange()
 	s.config.Logger.Warn("the override replaces the voters")
 	s.voters.adoptMembership(wal.Membership{Position: wal.Position{Term: term}, VoterCount: max(s.replica.peers.getTargetCount(), int(newestID))})
 	return true

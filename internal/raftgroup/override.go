@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 type overrideRequest struct {
 	isRequested bool        // no restart rule has taken the request yet
 	done        func(error) // of the RequestOverride in progress, or nil
+	// hasChangedData means that the request has begun what only an override permits, so that it must finish.
+	hasChangedData bool
 }
 
 // take reports whether a request is waiting, and leaves it to the caller.
@@ -22,7 +25,10 @@ func (o *overrideRequest) take() (isRequested bool) {
 }
 
 // renew leaves an unfinished request to the next session.
-func (o *overrideRequest) renew() { o.isRequested = o.done != nil }
+func (o *overrideRequest) renew() {
+	o.hasChangedData = o.hasChangedData || o.done != nil && !o.isRequested
+	o.isRequested = o.done != nil
+}
 
 // finish responds to the request, if there is one.
 func (o *overrideRequest) finish(err error) {
@@ -46,14 +52,37 @@ func (r *Replica) RequestOverride(done func(error)) {
 }
 
 // OverrideUnlessServing is RequestOverride, but does nothing if the group serves, as it does after an override on another replica.
-func (r *Replica) OverrideUnlessServing(done func(error)) {
+// It requests nothing once ctx has ended.
+func (r *Replica) OverrideUnlessServing(ctx context.Context, done func(error)) {
 	r.confirmServing(func(isServing bool) {
 		if isServing {
 			done(nil)
-		} else {
+		} else if ctx.Err() == nil {
 			r.RequestOverride(done)
 		}
 	})
+}
+
+// WithdrawOverride ends the request in progress, if there is one, without calling its done. It returns false if that request has
+// begun to change the replica's data, and continues.
+func (r *Replica) WithdrawOverride() (isWithdrawn bool) {
+	if r.override.hasChangedData {
+		return false
+	}
+	if s := r.session; s != nil && r.override.done != nil && !r.override.isRequested {
+		s.restart.overridden = false
+		s.restart.discardRound()
+		s.replay.discardResult()
+	}
+	r.override = overrideRequest{}
+	return true
+}
+
+// observeDataChange precedes a step that the replica takes only because of a request, if it has one.
+func (rule *restartRule) observeDataChange() {
+	if request := &rule.session.replica.override; rule.overridden && request.done != nil && !request.isRequested {
+		request.hasChangedData = true
+	}
 }
 
 func makeOverrideError(reason string) error {
@@ -68,8 +97,9 @@ func (rule *restartRule) takeOverride() {
 		return
 	}
 	start := func() {
-		rule.overridden, rule.queries = true, nil
-		s.replay.discardResult() // An earlier generation may be of use now.
+		request := &s.replica.override
+		rule.overridden, rule.queries = request.done != nil && !request.isRequested, nil // It may have been withdrawn while the node stopped.
+		s.replay.discardResult()                                                         // An earlier generation may be of use now.
 	}
 	if s.node == nil {
 		start()
@@ -86,6 +116,7 @@ func (rule *restartRule) takeOverride() {
 // storeOverride gives the operator's override a number. A crash before it is durable fails the operator's command.
 func (rule *restartRule) storeOverride() {
 	s := rule.session
+	rule.observeDataChange()
 	s.hardState.Override, s.hardState.OverridePending = rule.makeOverrideNumber(), true
 	s.writes.storeHardState(func() { s.replica.override.finish(nil) })
 }

@@ -142,7 +142,9 @@ func (p *replayer) hasConsultedArchive(summary *roundSummary) bool {
 	if isReadError(s.archiveHealth.lastError) && s.restart.overridden && p.isLocating {
 		return false // The override may replay more of the objects before the head.
 	}
-	hasTimedOut = hasTimedOut && !p.isReadingNewHead // However slowly those reads fail, the replica must first remember the head.
+	// However slowly the first reads fail, the replica must remember the head, unless a peer that has joined is not missing it.
+	isHeadInPeerLog := summary.joinedCount > 0 && p.listedHead.FirstIndex <= summary.highest.Last.Index
+	hasTimedOut = hasTimedOut && (!p.isReadingNewHead || isHeadInPeerLog && !s.restart.overridden)
 	// Only the archive can tell a new group from one that has lost every disk.
 	return p.result != nil || hasTimedOut && (summary.hasEntries || s.restart.overridden)
 }
@@ -316,6 +318,7 @@ func (p *replayer) startReplay(head walarchive.Head) {
 func (p *replayer) startRun(run *replayRun) {
 	s := p.session
 	p.run = run
+	s.restart.observeDataChange()
 	s.downloads.abort() // A complete one waits for a leader, which may not come.
 	s.stopNode(func() {
 		p.rememberHead(run.head)

@@ -387,7 +387,7 @@ func TestPartWithWrongBytesIsKeptUntilItIsReplaced(t *testing.T) {
 	}
 }
 
-func TestKnownIssueHangingReadsDelayAStart(t *testing.T) {
+func TestHangingReadsDoNotDelayAStart(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.commit(5)
 	leader := g.findLeader()
@@ -397,11 +397,58 @@ func TestKnownIssueHangingReadsDelayAStart(t *testing.T) {
 	disks := g.cloneDisks()
 	disks[slices.Index(g.members, leader)] = simenv.NewDisk()
 	g.restoreDisks(disks...)
-	startTime := g.Elapsed()
-	g.waitUntil(5*time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
-	var violation error
-	if duration := g.Elapsed() - startTime; duration > 10*time.Second {
-		violation = fmt.Errorf("the group has a leader after %.0f s", duration.Seconds())
+	g.waitUntil(10*time.Second, "a replica leads", func() bool { return g.findLeader() != nil })
+	g.checkConvergence()
+}
+
+// startOnEmptyDisksWithHangingReads returns a group that is in its first reads of the archive.
+func startOnEmptyDisksWithHangingReads(t *testing.T) *testGroup {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.failReads("/log/")
+	g.archive.UnreadableLatency = archiveCallTimeout
+	g.restoreDisks()
+	g.Run(time.Second)
+	return g
+}
+
+func TestDiagnosisNamesAnArchiveWhoseReadsHang(t *testing.T) {
+	g := startOnEmptyDisksWithHangingReads(t)
+	if diagnosis := g.awaitDiagnosis(g.members[0]); !strings.Contains(strings.Join(diagnosis.Omissions, " "), "What only the WAL archive has") {
+		t.Errorf("the diagnosis is %+v, expected the archive among its omissions", diagnosis)
 	}
-	testutil.ExpectFailure(t, violation, `the group has a leader after (\d+) s`, testutil.Severity{Min: 50, Max: 90})
+}
+
+func TestWithdrawnOverrideHasNoLaterEffect(t *testing.T) {
+	for _, delay := range []time.Duration{0, 20 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			g := startOnEmptyDisksWithHangingReads(t)
+			replica := g.members[0].replica
+			replica.RequestOverride(func(err error) { t.Errorf("the withdrawn override has finished with the error %v", err) })
+			if g.Run(delay); !replica.WithdrawOverride() {
+				t.Fatal("the override cannot be withdrawn")
+			}
+			g.checkNoLeaderOrAdvice(3 * time.Minute)
+			g.endReadFaults()
+			g.Run(5 * archiveCallTimeout)
+			g.checkConvergence()
+		})
+	}
+}
+
+func TestOverrideThatReplaysASuspendedArchiveIsNotWithdrawn(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.WriteLatency = time.Second
+	g.commit(10)
+	g.Run(10 * time.Second)
+	g.restoreDisks()
+	g.archive.WriteLatency, g.archive.Latency = 0, 100*time.Millisecond
+	g.checkNoLeaderAmong(g.members...)
+	replica, outcome := g.members[0].replica, new(errPending)
+	replica.RequestOverride(func(err error) { *outcome = err })
+	g.waitUntil(time.Minute, "the replica has replayed an entry", func() bool { return replica.Status().Applied > 1 })
+	if replica.WithdrawOverride() {
+		t.Error("the override is withdrawn after it has adopted a suspended archive")
+	}
+	requireErrorIs(t, g.awaitOutcome(outcome), nil)
 }

@@ -73,13 +73,16 @@ func (a *Archive) FindHeadFrom(ctx context.Context, listed Head) (Head, error) {
 func (a *Archive) FindIntactPredecessor(ctx context.Context, head Head) Head {
 	const maxObjects = 4
 	names, _, _ := a.store.List(ctx, a.names.logPrefix, a.formatHeadName(head), maxObjects) // A failure finds none.
-	for _, name := range names {
-		position, err := a.names.parseLogName(name)
-		if err != nil || position.generation != head.Generation {
-			break
+	objects := make([]*logObject, len(names))
+	_ = a.runInParallel(ctx, len(names), func(ctx context.Context, index int) error { // Reads that hang then share one timeout.
+		if position, err := a.names.parseLogName(names[index]); err == nil && position.generation == head.Generation {
+			objects[index], _ = a.readLogObject(ctx, position)
 		}
-		if object, err := a.readLogObject(ctx, position); err == nil {
-			head.FirstIndex = position.firstIndex
+		return nil
+	})
+	for _, object := range objects {
+		if object != nil {
+			head.FirstIndex = object.position.firstIndex
 			head.Last, head.IsSuspended, head.IsCorrupt, head.Tag = object.Last, object.IsSuspended, false, object.tag
 			return head
 		}

@@ -18,7 +18,8 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 )
 
-const overrideTimeout = 20 * time.Second
+// overrideTimeout outlasts two comparisons with a WAL archive whose reads all hang.
+const overrideTimeout = 90 * time.Second
 
 // recovery carries out `mtca admin recover` on a Replica: an override if its Raft group serves nothing, and on the
 // sequencer whatever the check of its history needs after that.
@@ -119,13 +120,32 @@ func (r *recovery) overrideWait(ctx context.Context, untilIndex uint64) error {
 	if err := r.replica.CheckBeforeOverride(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, overrideTimeout)
+	return r.awaitOverride(ctx)
+}
+
+// awaitOverride withdraws the override after overrideTimeout or an interruption, so that a failed command has no later effect. One
+// that has begun to replay the WAL archive cannot be withdrawn, so the command waits for it.
+func (r *recovery) awaitOverride(ctx context.Context) error {
+	requestContext, cancel := context.WithTimeout(ctx, overrideTimeout)
 	defer cancel()
-	overrideErr, err := awaitLoopResult(ctx, r.loop, r.replica.OverrideUnlessServing)
-	if err != nil {
-		return fmt.Errorf("the override is not stored yet, and stays requested (%s): %w", r.replica.Status().Reason, err)
+	results := make(chan error, 2) // Of the override and of its withdrawal.
+	r.loop.Post(func() { r.replica.OverrideUnlessServing(requestContext, func(err error) { results <- err }) })
+	select {
+	case err := <-results:
+		return err
+	case <-requestContext.Done():
 	}
-	return overrideErr
+	r.loop.Post(func() {
+		if r.replica.WithdrawOverride() {
+			results <- fmt.Errorf("the override is withdrawn, because it has not begun within %v (%s)", overrideTimeout, r.replica.Status().Reason)
+		}
+	})
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // awaitLoopResult calls start on the loop, and returns what that passes to done.

@@ -32,12 +32,25 @@ That case now equals an archive that is unreachable at the start.
 **Failed attempt.** With the listing as a third call, the simulation drew other random delays, and two tests of a slow archive failed. They depend on the moment of the disk loss: one then lost no command, and one 272 instead of
 at most 161. In the latter, appends of 8 s fall behind the compaction of the test's short log, so the leader keeps starting generations, with or without this fix. That was [another bug](../replication/compaction-outran-a-slow-archive.md).
 
-**Cost.** If all reads hang, a replica that is behind the listing waits for up to six requests of 10 s.
+**Cost.** If all reads hang, a replica that is behind the listing waits for three rounds of requests of 10 s; see below.
 
 **The same mistake in the leader.** It diagnosed an unreadable head within the call that had read it, so a head whose read hung was never replaced, and the archive stayed suspended. That diagnosis is now a call of
 its own too, and [most leaders need no read](../../own-head.md).
 
 **Tests.** `TestOldDisksWaitForReadsThatFailSlowly`, `TestOverrideGivesUpOnlyAHeadWhoseReadHangs`, `TestHangingHeadIsReplaced`.
 
-**Open, and caused by the wait for the first reads.** In a later independent test (model-labelled), all reads hung and a group with one lagging and one empty replica was down for 62 s instead of 7. `recover` gave up after its 20 s,
-and its override took effect 10 to 20 s later. One shared timeout for the search of an intact object should shorten that. The wait stays, because without it old disks serve. `TestKnownIssueHangingReadsDelayAStart` shows the delay.
+## The wait for the first reads
+
+**Found by** a later independent test (model-labelled). All reads hung, and a group with one lagging and one empty replica was down for 62 s instead of 7. `recover` gave up after its 20 s, and its override took effect
+10 to 20 s later. Its plan did not name the archive, because no call had failed yet.
+
+**Fix.**
+
+- A replica does not wait for the reads once a peer has joined and a peer's log reaches the head's index. If a copy has written that head, it [fences the leader](../../own-head.md).
+- The four predecessors are read in parallel, so the wait is 30 s instead of 60.
+- `recover` waits 90 s, and then withdraws the override, as it does when it is interrupted. The plan also names an archive that has not responded for 1.8 s.
+
+**Rejected.** Withdrawing an override in any state. One that has replayed a suspended archive would leave a disk from which the group can continue as if nothing were lost, and no replay of a large archive could
+finish in time. The command now waits for such an override, however long that takes. One timeout for all sequential reads was rejected too: a hanging predecessor would hide the intact objects before it.
+
+**Tests.** `TestHangingReadsDoNotDelayAStart`, `TestWithdrawnOverrideHasNoLaterEffect`, `TestOverrideThatReplaysASuspendedArchiveIsNotWithdrawn`, `TestDiagnosisNamesAnArchiveWhoseReadsHang`.
