@@ -98,6 +98,22 @@ func findMovedName(prefix, domain string) string {
 	}
 }
 
+// findUnmovedName returns a name below site.test that selects the first shard of up to 3.
+func findUnmovedName(prefix string) string {
+	for index := 0; ; index++ {
+		name := fmt.Sprint(prefix, index, ".site.test")
+		if shardapi.PlaceByName(acme.Identifier{Value: name}).SelectShard(3) == 0 {
+			return name
+		}
+	}
+}
+
+// setFormerShard replaces the second of 3 shards, and waits until the frontend has noticed whether it is down.
+func (n *testNode) setFormerShard(caller rpc.Caller) {
+	n.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{n.shards[0], caller, n.shards[2]} })
+	n.waitForSecondShard(caller == unavailableCaller{})
+}
+
 // startNodeWithMovedName returns a frontend with limits of 2, and a name whose certificate is on the second shard, but that selects the third.
 func startNodeWithMovedName(t *testing.T) (node *testNode, owner *acmeclient.Account, name string) {
 	node = startLoneNode(t, 3, func(limits *quota.Limits) {
@@ -116,31 +132,45 @@ func TestRenewalIsNotChargedWhileItsFormerShardFails(t *testing.T) {
 	t.Run("failover", func(t *testing.T) {
 		node, owner, name := startNodeWithMovedName(t)
 		node.shards[1].interceptOnce(shardapi.GetControl.ID(), func(func() ([]byte, error)) ([]byte, error) { return nil, rpc.ErrUnavailable })
-		checkProblem(t, node.postOrder(owner, newOrderRequest(name)), acme.ServerInternal)
 		node.obtain(owner, name)
 		node.obtain(owner, "new.site.test")
+		checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
 	})
 	t.Run("outage", func(t *testing.T) {
 		node, owner, name := startNodeWithMovedName(t)
-		setSecondShard := func(caller rpc.Caller, expectedDown bool) {
-			node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{node.shards[0], caller, node.shards[2]} })
-			node.waitForSecondShard(expectedDown)
-		}
-		setSecondShard(unavailableCaller{}, true)
+		node.setFormerShard(unavailableCaller{})
 		order := node.prepareOrder(owner, name)
-		setSecondShard(node.shards[1], false)
+		node.setFormerShard(node.shards[1])
 		node.complete(owner, order)
 		node.obtain(owner, "new.site.test")
 	})
+	for name, isOrderedEarlier := range map[string]bool{"finalization in the outage": false, "new name ordered before the outage": true} {
+		t.Run(name, func(t *testing.T) {
+			node, owner, name := startNodeWithMovedName(t)
+			var newOrder *acmeclient.Order
+			if isOrderedEarlier {
+				node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
+				newOrder = node.prepareOrder(owner, findUnmovedName("new"))
+			}
+			node.setFormerShard(unavailableCaller{})
+			node.obtain(owner, name)
+			checkProblem(t, node.postOrder(owner, newOrderRequest(findUnmovedName("other"))), acme.ServerInternal)
+			node.setFormerShard(node.shards[1])
+			if !isOrderedEarlier {
+				newOrder = node.prepareOrder(owner, findUnmovedName("new"))
+			}
+			node.complete(owner, newOrder)
+			checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+		})
+	}
 }
 
-func TestKnownIssueOutageOfAFormerShardDoublesALimit(t *testing.T) {
+func TestOutageOfAFormerShardKeepsTheLimits(t *testing.T) {
 	node, owner, _ := startNodeWithMovedName(t) // The counters are on the first shard, which never fails.
 	node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
 	index, certificateCount := 0, 0
 	for _, caller := range []rpc.Caller{unavailableCaller{}, node.shards[1]} {
-		node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{node.shards[0], caller, node.shards[2]} })
-		node.waitForSecondShard(caller == unavailableCaller{})
+		node.setFormerShard(caller)
 		for range 2 {
 			name := findMovedName(fmt.Sprint("b", index, "-"), "other.test")
 			if index++; node.postOrder(owner, newOrderRequest(name)) == nil {
@@ -149,11 +179,10 @@ func TestKnownIssueOutageOfAFormerShardDoublesALimit(t *testing.T) {
 			}
 		}
 	}
-	var violation error
-	if certificateCount > 2 {
-		violation = fmt.Errorf("the domain has %d certificates under a limit of 2", certificateCount)
+	if certificateCount != 2 {
+		t.Errorf("the domain has %d certificates under a limit of 2", certificateCount)
 	}
-	testutil.ExpectFailure(t, violation, "the domain has 4 certificates under a limit of 2")
+	checkProblem(t, node.postOrder(owner, newOrderRequest("new.other.test")), acme.RateLimited)
 }
 
 func TestKnownIssueOutagesOfTwoShardsTripleALimit(t *testing.T) {

@@ -263,7 +263,7 @@ func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
 	}
 	owner := node.registerAccount(generateKey())
 	order := node.prepareOrder(owner, names...)
-	interrupted := node.view.Limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, owner.URL, shardapi.ExemptionNone, false)
+	interrupted := node.view.Limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, owner.URL, shardapi.ExemptionNone, quota.SearchComplete)
 	if rejection := testutil.Must(interrupted.ApplyRemote(shardapi.ExemptionNone, call.ResponseTimeout)); rejection != nil {
 		t.Fatalf("the first attempt was rejected by %s", rejection.Kind)
 	}

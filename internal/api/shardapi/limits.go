@@ -24,6 +24,9 @@ const (
 	ActionReserve
 	// ActionRefund reverts the ActionCharge or ActionReserve of the same event.
 	ActionRefund
+	// ActionConfirm makes the provisional charge of QuotaRequest.ProvisionalOrder final, and ActionWaive reverts it.
+	ActionConfirm
+	ActionWaive
 )
 
 // ReservationLifetime outlasts a validation and the attempts to store its result.
@@ -38,6 +41,8 @@ type QuotaRequest struct {
 	Action Action
 	// WaivedBy is the lowest exemption with which a new order skips the quota request. Only OrderLimits.QuotaRequests uses it.
 	WaivedBy Exemption
+	// ProvisionalOrder, if set with ActionCharge, is the charged order, which an unresponsive shard may know as a renewal.
+	ProvisionalOrder *OrderID
 }
 
 // Event is a set of quota requests that a shard grants or rejects together.
@@ -62,6 +67,8 @@ type Rejection struct {
 	Key uint64
 	// Wait is the time until the limit allows an event, or 0 if reservations have the rest of the allowance.
 	Wait time.Duration
+	// ProvisionalOrders lists some of the counter's provisional charges. The rejection is final only without any.
+	ProvisionalOrders []OrderID
 }
 
 // EventsRequest contains independent events, which are applied in order.

@@ -1598,10 +1598,11 @@ func (z *Denial) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Rejection == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Rejection.Key)
-		o = msgp.AppendDuration(o, z.Rejection.Wait)
+		o, err = z.Rejection.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rejection")
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.HasPrecedent)
 	return
@@ -1638,36 +1639,10 @@ func (z *Denial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Rejection == nil {
 				z.Rejection = new(Rejection)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Rejection.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Rejection")
 				return
-			}
-			for zb0003 > 0 {
-				z.Rejection.Key, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rejection", "Key")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rejection.Wait, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rejection", "Wait")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1699,7 +1674,7 @@ func (z *Denial) Msgsize() (s int) {
 	if z.Rejection == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.DurationSize
+		s += z.Rejection.Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -1814,10 +1789,11 @@ func (z *EventsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		if z.Rejections[za0001] == nil {
 			o = msgp.AppendNil(o)
 		} else {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendUint64(o, z.Rejections[za0001].Key)
-			o = msgp.AppendDuration(o, z.Rejections[za0001].Wait)
+			o, err = z.Rejections[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Rejections", za0001)
+				return
+			}
 		}
 	}
 	return
@@ -1854,36 +1830,10 @@ func (z *EventsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Rejections[za0001] == nil {
 					z.Rejections[za0001] = new(Rejection)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Rejections[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Rejections", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					z.Rejections[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Rejections", za0001, "Key")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Rejections[za0001].Wait, bts, err = msgp.ReadDurationBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Rejections", za0001, "Wait")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					for ; zb0003 > 0; zb0003-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 		}
@@ -1909,7 +1859,7 @@ func (z *EventsReply) Msgsize() (s int) {
 		if z.Rejections[za0001] == nil {
 			s += msgp.NilSize
 		} else {
-			s += 1 + msgp.Uint64Size + msgp.DurationSize
+			s += z.Rejections[za0001].Msgsize()
 		}
 	}
 	return
@@ -5053,13 +5003,18 @@ func (z ProgressRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *QuotaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Key)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendDuration(o, z.Period)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendUint8(o, uint8(z.WaivedBy))
+	if z.ProvisionalOrder == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBytes(o, (*z.ProvisionalOrder)[:])
+	}
 	return
 }
 
@@ -5120,6 +5075,25 @@ func (z *QuotaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ProvisionalOrder = nil
+		} else {
+			if z.ProvisionalOrder == nil {
+				z.ProvisionalOrder = new(OrderID)
+			}
+			bts, err = msgp.ReadExactBytes(bts, (*z.ProvisionalOrder)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ProvisionalOrder")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5135,16 +5109,25 @@ func (z *QuotaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *QuotaRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size + msgp.Uint8Size
+	if z.ProvisionalOrder == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Rejection) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Rejection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Key)
 	o = msgp.AppendDuration(o, z.Wait)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ProvisionalOrders)))
+	for za0001 := range z.ProvisionalOrders {
+		o = msgp.AppendBytes(o, (z.ProvisionalOrders[za0001])[:])
+	}
 	return
 }
 
@@ -5173,6 +5156,27 @@ func (z *Rejection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProvisionalOrders")
+			return
+		}
+		if cap(z.ProvisionalOrders) >= int(zb0002) {
+			z.ProvisionalOrders = (z.ProvisionalOrders)[:zb0002]
+		} else {
+			z.ProvisionalOrders = make([]OrderID, zb0002)
+		}
+		for za0001 := range z.ProvisionalOrders {
+			bts, err = msgp.ReadExactBytes(bts, (z.ProvisionalOrders[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ProvisionalOrders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5186,8 +5190,8 @@ func (z *Rejection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Rejection) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize
+func (z *Rejection) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.ProvisionalOrders) * (16 * (msgp.ByteSize)))
 	return
 }
 

@@ -51,7 +51,7 @@ type Order struct {
 	OverrideID uint64
 	// Era is the number of times that the shard had set its time back when it created the order.
 	Era uint32
-	// IsDiverted means that a shard which its names select, or once selected, was down, so Renewal may be wrongly false.
+	// IsDiverted means that a shard which its names select, or once selected, did not respond, so Renewal may be wrongly false.
 	IsDiverted bool
 	// WorkingShards lists the shards among which that of a diverted order was selected.
 	WorkingShards []uint16

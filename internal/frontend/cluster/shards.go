@@ -3,14 +3,12 @@ package cluster
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/frontend/call"
-	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -65,35 +63,29 @@ func (v *View) FetchControl(ctx *call.Context, owner shardapi.AccountID, identif
 	for shard := range uint16(len(v.Load().Shards)) {
 		timeouts[shard] = v.GetShardTimeout(ctx, shard)
 	}
-	merged, coveredCount, err := v.mergeControl(&shardapi.ControlRequest{Account: owner, Identifiers: identifiers}, timeouts, isSufficient, func() bool { return false })
+	merged, coveredCount, err := v.mergeControl(&shardapi.ControlRequest{Account: owner, Identifiers: identifiers}, timeouts, isSufficient)
 	if err == nil && !isSufficient(merged) {
 		err = v.ConfirmShardCount(coveredCount)
 	}
 	return merged, err
 }
 
-// FetchControlFrom is FetchControl for the listed shards only. It returns quota.ErrShardDown once one of them counts as down.
+// FetchControlFrom is FetchControl for the listed shards only, and waits at most OptionalShardTimeout.
 func (v *View) FetchControlFrom(
 	ctx *call.Context, shards []uint16, request *shardapi.ControlRequest, isSufficient func(*shardapi.ControlReply) bool,
 ) (*shardapi.ControlReply, error) {
 	timeouts := make(map[uint16]time.Duration)
 	for _, shard := range shards {
-		timeouts[shard] = ctx.GetTimeout()
+		timeouts[shard] = min(ctx.GetTimeout(), OptionalShardTimeout)
 	}
-	hasLostShard := func() bool {
-		return slices.ContainsFunc(shards, func(shard uint16) bool { return v.Load().Routes[shard].IsDown() })
-	}
-	merged, _, err := v.mergeControl(request, timeouts, isSufficient, hasLostShard)
-	if errors.Is(err, rpc.ErrUnavailable) && hasLostShard() {
-		err = quota.ErrShardDown
-	}
+	merged, _, err := v.mergeControl(request, timeouts, isSufficient)
 	return merged, err
 }
 
-// mergeControl asks the shards in timeouts, until isCanceled. The failure of one matters only if the others' replies are not sufficient.
+// mergeControl asks the shards in timeouts. The failure of one matters only if the others' replies are not sufficient.
 // coveredCount is the number of the first unresponsive standby, which counts as empty, or else len(timeouts).
 func (v *View) mergeControl(
-	request *shardapi.ControlRequest, timeouts map[uint16]time.Duration, isSufficient func(*shardapi.ControlReply) bool, isCanceled func() bool,
+	request *shardapi.ControlRequest, timeouts map[uint16]time.Duration, isSufficient func(*shardapi.ControlReply) bool,
 ) (merged *shardapi.ControlReply, coveredCount int, err error) {
 	type result struct {
 		shard uint16
@@ -107,18 +99,8 @@ func (v *View) mergeControl(
 		})
 	}
 	merged, coveredCount = &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}, len(timeouts)
-	ticks := time.Tick(quota.OutageCheckInterval)
-	for pendingCount := len(timeouts); pendingCount > 0; {
-		var next result
-		select {
-		case next = <-results:
-			pendingCount--
-		case <-ticks:
-			if isCanceled() {
-				return merged, coveredCount, rpc.ErrUnavailable
-			}
-			continue
-		}
+	for range timeouts {
+		next := <-results
 		if errors.Is(next.err, rpc.ErrUnavailable) && v.IsUnusedStandby(next.shard) {
 			coveredCount = min(coveredCount, int(next.shard))
 			continue

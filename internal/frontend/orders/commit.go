@@ -69,29 +69,26 @@ func (f *finalizer) applyLimits(
 ) error {
 	exemption := selectInitialExemption(order)
 	for hasSearched := false; ; {
-		var mayBeRenewal bool
-		var rejection *quota.Rejection
-		var err error
+		search := quota.SearchComplete
 		if order.IsDiverted && exemption == shardapi.ExemptionNone && !hasSearched {
-			exemption, mayBeRenewal, err = f.renewals.repeatSearch(ctx, order)
+			exemption, search = f.renewals.repeatSearch(ctx, order)
 		}
-		if err == nil {
-			rejection, err = attempt(f.view.Limiter.NewCertificate(order, signer.URL, exemption, mayBeRenewal), exemption)
-		}
+		rejection, err := attempt(f.view.Limiter.NewCertificate(order, signer.URL, exemption, search), exemption)
 		switch {
 		case errors.Is(err, quota.ErrShardDown):
 			continue
 		case rejection == nil:
 			return err
-		case hasSearched:
-			return rejection.Problem
 		}
-		found, err := f.renewals.findLateExemption(ctx, order, rejection)
+		found := shardapi.ExemptionNone
+		if !hasSearched {
+			found, err = f.renewals.findLateExemption(ctx, order, rejection)
+		}
+		if err == nil && found == shardapi.ExemptionNone && (search == quota.SearchComplete || !exemptsRenewals(rejection)) {
+			err = f.renewals.confirmRejection(ctx, rejection)
+		}
 		if err != nil {
 			return err
-		}
-		if found == shardapi.ExemptionNone && (!mayBeRenewal || !exemptsRenewals(rejection)) {
-			return rejection.Problem
 		}
 		exemption = max(exemption, found)
 		hasSearched = true

@@ -26,6 +26,8 @@ var (
 	errOrderMayBeStored = errors.New("the order may be stored")
 	// errPredecessorUnconfirmed means that the shard has left an order with a shardapi.Predecessor without effect.
 	errPredecessorUnconfirmed = errors.New("the shard has not confirmed the replaced certificate")
+	// errSearchIncomplete means that a former shard of an order's names has not responded in time.
+	errSearchIncomplete = errors.New("the search for a precedent is incomplete")
 )
 
 // creator stores new orders. It applies the exemptions that renewals finds, and decides none itself.
@@ -77,13 +79,17 @@ func (c *creator) storeOrderWithinLimits(ctx *call.Context, signer *accounts.Acc
 // Only for another order does the frontend search for a precedent elsewhere, and apply the quota requests for other shards.
 func (c *creator) storeOrderWithAttempts(ctx *call.Context, signer *accounts.Account, order *shardapi.Order, replaced replacedCertificate, attempts []shardapi.QuotaRequest) (*shardapi.OrderReply, error) {
 	precedent := shardapi.PrecedentNone
-	hasAskedAll := false
+	hasAskedAll, hasSearchFailed := false, false
 	for {
 		var formerShards []uint16
-		if order.IsDiverted = false; !hasAskedAll && precedent == shardapi.PrecedentNone {
-			formerShards, order.IsDiverted = c.renewals.listFormerShards(order, c.view.Load())
+		search := quota.SearchComplete
+		if !hasAskedAll && precedent == shardapi.PrecedentNone {
+			if formerShards, search = c.renewals.listFormerShards(order, c.view.Load()); hasSearchFailed {
+				formerShards, search = nil, max(search, quota.SearchIncomplete)
+			}
 		}
-		event, limits := c.view.Limiter.NewOrder(order, signer.URL, order.IsDiverted)
+		order.IsDiverted = search != quota.SearchComplete
+		event, limits := c.view.Limiter.NewOrder(order, signer.URL, search)
 		limits.Precedent = precedent
 		limits.Replacement = replaced.exemption
 		limits.ReplacementAttempts = attempts
@@ -91,18 +97,22 @@ func (c *creator) storeOrderWithAttempts(ctx *call.Context, signer *accounts.Acc
 		precedent = limits.Precedent
 		switch {
 		case errors.Is(err, quota.ErrShardDown):
+		case errors.Is(err, errSearchIncomplete):
+			hasSearchFailed = true
 		case rejection == nil:
 			return reply, err
 		case hasAskedAll || precedent != shardapi.PrecedentNone || !exemptsRenewals(rejection):
-			return nil, rejection.Problem
+			if err := c.renewals.confirmRejection(ctx, rejection); err != nil {
+				return nil, err
+			}
 		default:
 			hasAskedAll = true
 			precedent, err = c.renewals.fetchPrecedent(ctx, order)
+			if err == nil && precedent == shardapi.PrecedentNone && !order.IsDiverted {
+				err = c.renewals.confirmRejection(ctx, rejection)
+			}
 			if err != nil {
 				return nil, err
-			}
-			if precedent == shardapi.PrecedentNone && !order.IsDiverted {
-				return nil, rejection.Problem
 			}
 		}
 	}
@@ -135,7 +145,7 @@ func (c *creator) attemptOrder(
 		if limits.RequiresPrecedent && !reply.Denial.HasPrecedent {
 			if limits.Precedent, err = c.renewals.findPrecedentOn(ctx, formerShards, &request.Order); err != nil {
 				event.Refund()
-				return nil, nil, err
+				return nil, nil, errSearchIncomplete
 			}
 			limits.RequiresPrecedent = false
 			if limits.Precedent != shardapi.PrecedentNone {

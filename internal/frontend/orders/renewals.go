@@ -3,6 +3,7 @@ package orders
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
@@ -46,25 +47,66 @@ func selectPrecedent(control *shardapi.ControlReply, err error) (shardapi.Preced
 	return control.Precedent, err
 }
 
-// findPrecedentOn returns the highest precedent of order on shards, which must not count as down. It outlasts their failovers, and
-// returns an error only without a precedent.
+// findPrecedentOn returns the highest precedent of order on shards. It returns an error only without a precedent.
 func (r *renewalPolicy) findPrecedentOn(ctx *call.Context, shards []uint16, order *shardapi.Order) (shardapi.Precedent, error) {
 	return selectPrecedent(r.view.FetchControlFrom(ctx, shards, &shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, showsOwnPrecedent))
 }
 
-// repeatSearch searches the former shards of an order with IsDiverted. mayBeRenewal means that one of them is still down.
-func (r *renewalPolicy) repeatSearch(ctx *call.Context, order *shardapi.Order) (_ shardapi.Exemption, mayBeRenewal bool, _ error) {
-	shards, isAnyDown := r.listFormerShards(order, r.view.Load())
-	precedent, err := r.findPrecedentOn(ctx, shards, order)
-	if precedent != shardapi.PrecedentNone {
-		return shardapi.ExemptionIssuedNames, false, nil
+// repeatSearch searches the former shards of an order with IsDiverted.
+func (r *renewalPolicy) repeatSearch(ctx *call.Context, order *shardapi.Order) (shardapi.Exemption, quota.PrecedentSearch) {
+	shards, search := r.listFormerShards(order, r.view.Load())
+	switch precedent, err := r.findPrecedentOn(ctx, shards, order); {
+	case precedent != shardapi.PrecedentNone:
+		return shardapi.ExemptionIssuedNames, quota.SearchComplete
+	case err != nil:
+		return shardapi.ExemptionNone, max(search, quota.SearchIncomplete)
 	}
-	return shardapi.ExemptionNone, isAnyDown, err
+	return shardapi.ExemptionNone, search
+}
+
+// confirmRejection returns the problem of rejection if that is final. Otherwise it settles provisional charges of the counter, and
+// returns nil so that the caller repeats its event.
+func (r *renewalPolicy) confirmRejection(ctx *call.Context, rejection *quota.Rejection) error {
+	orders := rejection.ProvisionalOrders
+	if len(orders) == 0 {
+		return rejection.Problem
+	}
+	var mutex sync.Mutex
+	var searches sync.WaitGroup
+	isRenewal := make(map[shardapi.OrderID]bool, len(orders))
+	for _, id := range orders {
+		searches.Go(func() {
+			if result, isKnown := r.classifyOrder(ctx, id); isKnown {
+				mutex.Lock()
+				defer mutex.Unlock()
+				isRenewal[id] = result
+			}
+		})
+	}
+	if searches.Wait(); len(isRenewal) == 0 {
+		return call.NewUnavailable("the CA cannot tell yet whether the limit " + string(rejection.Kind) + " is reached")
+	}
+	return rejection.Settle(isRenewal, ctx.GetTimeout())
+}
+
+// classifyOrder decides about an order with a provisional charge. One that was never stored stays charged.
+func (r *renewalPolicy) classifyOrder(ctx *call.Context, id shardapi.OrderID) (isRenewal, isKnown bool) {
+	shard := r.view.GetShard(id.Shard())
+	if shard == nil {
+		return false, false
+	}
+	reply, err := shardapi.GetOrder.Call(shard, &shardapi.OrderRequest{ID: id}, min(ctx.GetTimeout(), cluster.OptionalShardTimeout))
+	if err != nil || reply.State == nil {
+		return false, err == nil && r.view.Now().Sub(id.CreatedAt()) >= ReplacementClaimLifetime
+	}
+	exemption, search := r.repeatSearch(ctx, &reply.State.Order)
+	return exemption != shardapi.ExemptionNone, search == quota.SearchComplete
 }
 
 // listFormerShards returns the other shards that may have orders for order's names: from before their number changed, from while some
-// were down, or from before the upgrade to format version 3. isAnyDown means that it has omitted one that counts as down.
-func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluster.Snapshot) (shards []uint16, isAnyDown bool) {
+// were down, or from before the upgrade to format version 3. It omits those that count as down, which search reports.
+func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluster.Snapshot) (shards []uint16, search quota.PrecedentSearch) {
+	currentShard := shardapi.PlaceByName(order.Identifiers[0]).SelectShard(settings.OrderShardCount)
 	maxCount := len(settings.Routes) // A standby may have received orders earlier.
 	for maxCount > settings.OrderShardCount && settings.Routes[maxCount-1].GetOrderAge() == 0 {
 		maxCount--
@@ -73,10 +115,12 @@ func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluste
 		addShard := func(shard uint16) {
 			switch route := settings.Routes[shard]; {
 			case shard == order.ID.Shard() || slices.Contains(shards, shard) || !mayHaveOrders(route):
-			case route.IsDown():
-				isAnyDown = true
-			default:
+			case !route.IsDown():
 				shards = append(shards, shard)
+			case shard == currentShard:
+				search = quota.SearchDiverted
+			default:
+				search = max(search, quota.SearchIncomplete)
 			}
 		}
 		for count := min(max(settings.AccountShardCount, r.view.CountEstablishedShards()), settings.OrderShardCount); count <= maxCount; count++ {
@@ -95,7 +139,7 @@ func (r *renewalPolicy) listFormerShards(order *shardapi.Order, settings *cluste
 	if mayHaveOrdersPlacedByAccount(settings) {
 		addShards(shardapi.PlaceByAccount(order.Account, order.Identifiers[0]), (*routing.Route).MayHaveOrdersPlacedByAccount)
 	}
-	return shards, isAnyDown
+	return shards, search
 }
 
 // mayHaveOrdersPlacedByAccount reports whether any shard may have orders from before the upgrade to format version 3. All shards were upgraded

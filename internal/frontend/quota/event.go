@@ -32,6 +32,26 @@ type Rejection struct {
 	Kind Kind
 	// Problem is nil if validations in progress have reserved the rest of the allowance.
 	Problem *acme.Problem
+	// ProvisionalOrders is as in shardapi.Rejection. Problem is final only without any; see Settle.
+	ProvisionalOrders []shardapi.OrderID
+
+	settings *activeSettings
+	rejected quotaRequest
+}
+
+// Settle reverts the charges of the orders that are true in isRenewal, and makes those of the others final.
+func (r *Rejection) Settle(isRenewal map[shardapi.OrderID]bool, timeout time.Duration) error {
+	var requests []*quotaRequest
+	for order, isWaived := range isRenewal {
+		request := r.rejected
+		request.Action, request.ProvisionalOrder = shardapi.ActionConfirm, &order
+		if isWaived {
+			request.Action = shardapi.ActionWaive
+		}
+		requests = append(requests, &request)
+	}
+	_, err := (&Event{settings: r.settings}).callWithQuotaRequests(requests, true, time.Now().Add(timeout))
+	return err
 }
 
 // Event is one registration, order, validation or certificate, with its quota requests for the counters of all shards. The requests for
@@ -234,5 +254,5 @@ func (e *Event) DescribeRejection(rejection *shardapi.Rejection) *Rejection {
 	problem := acme.NewProblem(acme.RateLimited, "limit %s of %d per %.0f hours is reached for %.300q; retry after %s",
 		rejected.kind, rejected.Count, rejected.Period.Hours(), rejected.subject, retryTime)
 	problem.RetryAfterSeconds = seconds
-	return &Rejection{Kind: rejected.kind, Problem: problem}
+	return &Rejection{Kind: rejected.kind, Problem: problem, ProvisionalOrders: rejection.ProvisionalOrders, settings: e.settings, rejected: rejected}
 }

@@ -35,6 +35,27 @@ func (e *Event) addBySubject(added quotaRequest, isSeparate bool) {
 	e.placeQuotaRequest(added, shardapi.Placement(added.Key), e.settings.AccountShardCount, isSeparate)
 }
 
+// PrecedentSearch says how far the search for an order's precedent has come without finding one. It selects how the limits that
+// exempt renewals count the order.
+type PrecedentSearch uint8
+
+const (
+	// SearchComplete means that the order is no renewal.
+	SearchComplete PrecedentSearch = iota
+	// SearchIncomplete means that a former shard of the order's names has not responded. The charges are provisional.
+	SearchIncomplete
+	// SearchDiverted means that the shard which the names select is down. The order uses a second allowance.
+	SearchDiverted
+)
+
+// addUnlessRenewal adds a quota request of order for a limit that exempts renewals.
+func (e *Event) addUnlessRenewal(order *shardapi.Order, added quotaRequest, search PrecedentSearch) {
+	if search == SearchIncomplete && added.Action == shardapi.ActionCharge {
+		added.ProvisionalOrder = new(order.ID)
+	}
+	e.addBySubject(added, search == SearchDiverted)
+}
+
 // NewRegistration returns the event of a new account from address, whose key has thumbprint and the claim previous.
 func (l *Limiter) NewRegistration(address netip.Addr, thumbprint shardapi.Thumbprint, previous shardapi.KeyClaim) *Event {
 	e := l.newEvent(computeKey(string(thumbprint[:]), string(previous.Account[:]), strconv.FormatUint(previous.Version, 10)), NoShard)
@@ -43,8 +64,7 @@ func (l *Limiter) NewRegistration(address netip.Addr, thumbprint shardapi.Thumbp
 }
 
 // NewOrder returns the event of order, and its limits without those fields that describe its history.
-// With mayBeRenewal, the limits that exempt renewals count it separately.
-func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewal bool) (*Event, *shardapi.OrderLimits) {
+func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, search PrecedentSearch) (*Event, *shardapi.OrderLimits) {
 	e, nameSet := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), FormatNameSet(order.Identifiers)
 	e.quotaRequests = make([]quotaRequest, 0, len(order.Identifiers)+3)
 	for _, identifier := range order.Identifiers {
@@ -53,8 +73,8 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewa
 	}
 	e.addNameSet(order, e.newQuotaRequest(CertificatesPerNameSet, nameSet, shardapi.ActionCheck, shardapi.ExemptionRevocation))
 	perAccount := e.newQuotaRequest(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal)
-	e.addBySubject(perAccount, mayBeRenewal)
-	e.addDomains(order, shardapi.ActionCheck, mayBeRenewal)
+	e.addUnlessRenewal(order, perAccount, search)
+	e.addDomains(order, shardapi.ActionCheck, search)
 
 	limits := &shardapi.OrderLimits{
 		QuotaRequests: e.ListOwnQuotaRequests(), MinExemption: e.FindMinExemption(),
@@ -78,17 +98,17 @@ func newAttempts(key uint64, count int64, period time.Duration) shardapi.QuotaRe
 	return shardapi.QuotaRequest{Key: key, Count: count, Period: period, Action: shardapi.ActionCharge}
 }
 
-// NewCertificate returns the event of the finalization of order, which has exemption. mayBeRenewal is as in NewOrder.
-func (l *Limiter) NewCertificate(order *shardapi.Order, accountURL string, exemption shardapi.Exemption, mayBeRenewal bool) *Event {
+// NewCertificate returns the event of the finalization of order, which has exemption.
+func (l *Limiter) NewCertificate(order *shardapi.Order, accountURL string, exemption shardapi.Exemption, search PrecedentSearch) *Event {
 	e, action := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), shardapi.ActionCharge
 	if exemption >= shardapi.ExemptionRevocation {
 		action = shardapi.ActionCount
 	}
 	e.addNameSet(order, e.newQuotaRequest(CertificatesPerNameSet, FormatNameSet(order.Identifiers), action, shardapi.ExemptionNone))
 	if exemption == shardapi.ExemptionNone {
-		e.addDomains(order, shardapi.ActionCharge, mayBeRenewal)
+		e.addDomains(order, shardapi.ActionCharge, search)
 		if order.Exemption == shardapi.ExemptionRevocation { // Its creation was not charged, and its subscriber can revoke at will.
-			e.addBySubject(e.newQuotaRequest(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal), mayBeRenewal)
+			e.addUnlessRenewal(order, e.newQuotaRequest(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal), search)
 		}
 	}
 	return e
@@ -106,9 +126,9 @@ func (e *Event) addNameSet(order *shardapi.Order, added quotaRequest) {
 	}
 }
 
-func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, mayBeRenewal bool) {
+func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, search PrecedentSearch) {
 	for _, domain := range ListRegisteredDomains(order.Identifiers) {
-		e.addBySubject(e.newQuotaRequest(CertificatesPerDomain, domain, action, shardapi.ExemptionIssuedNames), mayBeRenewal)
+		e.addUnlessRenewal(order, e.newQuotaRequest(CertificatesPerDomain, domain, action, shardapi.ExemptionIssuedNames), search)
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 //     the sum of the jobs that rely on the event, or 0 if it cannot be refunded. From the second job on, each also has its own receipt.
 //   - A reservation sets aside one event of the counter whose key is its value. It has a receipt too.
 //
+// A counter may also have a list of provisional charges; see addProvisionalCharge.
+//
 // A Table is not safe for concurrent use.
 type Table struct {
 	store
@@ -85,6 +87,8 @@ func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardap
 			t.addReservation(batch, event, quotaRequest.Key)
 		case shardapi.ActionRefund:
 			t.refundEvent(batch, event, quotaRequest.Key)
+		case shardapi.ActionConfirm, shardapi.ActionWaive:
+			t.settleProvisionalCharge(batch, quotaRequest)
 		case shardapi.ActionCheck:
 		}
 	}
@@ -95,7 +99,7 @@ func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardap
 func (t *Table) findRejection(event *shardapi.Event, now time.Duration) (rejection *shardapi.Rejection) {
 	for i := range event.QuotaRequests {
 		quotaRequest := &event.QuotaRequests[i]
-		if quotaRequest.Action == shardapi.ActionCount || quotaRequest.Action == shardapi.ActionRefund {
+		if action := quotaRequest.Action; action != shardapi.ActionCheck && action != shardapi.ActionCharge && action != shardapi.ActionReserve {
 			continue
 		}
 		counter, interval := t.getRecord(quotaRequest.Key), getInterval(quotaRequest)
@@ -114,6 +118,9 @@ func (t *Table) findRejection(event *shardapi.Event, now time.Duration) (rejecti
 		if rejection == nil || wait > rejection.Wait {
 			rejection = &shardapi.Rejection{Key: quotaRequest.Key, Wait: wait}
 		}
+	}
+	if rejection != nil {
+		rejection.ProvisionalOrders = t.listProvisionalCharges(rejection.Key, now)
 	}
 	return rejection
 }
@@ -164,6 +171,9 @@ func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, quo
 	if event.ID != 0 {
 		t.putRecord(batch, receiptKey, record{t.now + min(remaining, maxReceiptLifetime), uint64(event.Job)})
 	}
+	if quotaRequest.ProvisionalOrder != nil {
+		t.addProvisionalCharge(batch, quotaRequest.Key, *quotaRequest.ProvisionalOrder, t.now+remaining)
+	}
 }
 
 // hasJob reports whether job relies on receipt, which has receiptKey.
@@ -203,6 +213,7 @@ func (t *Table) refundEvent(batch *writebuffer.Buffer, event *shardapi.Event, ke
 	switch reservationKey := makeReservationReceiptKey(event.ID, key); {
 	case t.releaseReceipt(batch, makeReceiptKey(event.ID, key), uint64(event.Job)):
 		t.Decrement(batch, key)
+		t.putRecord(batch, makeMarkKey(event.ID, key), record{})
 	case t.getRecord(reservationKey).expiry <= t.now || t.releaseReceipt(batch, reservationKey, uint64(event.Job)):
 		t.ReleaseReservation(batch, event.ID)
 	}

@@ -3,6 +3,7 @@ package counters
 import (
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 	"unsafe"
@@ -291,7 +292,7 @@ func TestRestartsChangeNoResult(t *testing.T) {
 	for index := range 20_000 {
 		quotaRequest := shardapi.QuotaRequest{Key: random.Uint64N(5) << 32, Count: 1 + random.Int64N(3), Period: 100 * time.Second, Action: shardapi.Action(random.IntN(5))}
 		id, job := 1+random.Uint64N(20), shardapi.JobID(1+random.IntN(2))
-		if a, b := steady.apply(id, job, quotaRequest), restarted.apply(id, job, quotaRequest); (a == nil) != (b == nil) || a != nil && *a != *b {
+		if a, b := steady.apply(id, job, quotaRequest), restarted.apply(id, job, quotaRequest); !reflect.DeepEqual(a, b) {
 			t.Fatalf("step %d has the rejections %+v and %+v", index, a, b)
 		}
 		switch random.IntN(20) {
