@@ -148,7 +148,7 @@ func listRollbackMutations() []mutation {
 		{"waiver replaces the quorum", history, "== 0 && h.hasMirrorQuorum()", "== 0 || len(h.waiver.MirrorIDs) > 0", sequencerTests, "TestWaiverDoesNotReplace", "expected a wait"},
 		{"unconfirmed history needs only a quorum", history, "d.replica.IsHistoryConfirmed(checkedID) &&", "", sequencerTests, "TestRestartDuringASuspension", "ready without a response"},
 		{"late seal records ignored", "sequencer/leader.go", "l.detector.history.checkRecordedSeals()", "", sequencerTests, "TestWaivedNodeThatReturns", "has halted"},
-		{"log closed without its events", restore, "r.restoreHead, r.restoreEvents)", "r.restoreHead)", ".", seeds, "(events|I7|I5) violated"},
+		{"log closed without its events", restore, "r.restoreEvents, r.restoreDeletions)", "r.restoreDeletions)", ".", seeds, "(events|I7|I5) violated"},
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "is not closed"},
 		{"restored entries never claimed", "sequencer/state/runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", sequencerTests, "TestRecoveryAfterRollback", "order 720 is at"},
 		{"lost entries logged again", "sequencer/state/runs.go", " || m.mayBeInLostHistory(entry, now)", "", ".", seeds, "I5 violated"},
