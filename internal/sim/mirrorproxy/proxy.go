@@ -24,6 +24,9 @@ const (
 	// compressedPrefixSize bytes.
 	uploadPrefixSize     = 512
 	compressedPrefixSize = 16 << 10
+	// maxIdleConnections exceeds the concurrent requests of a monitor. Beyond it each request opens a connection, and the kernel
+	// searches ever longer for a port that is not in TIME_WAIT.
+	maxIdleConnections = 1024
 )
 
 // Proxy is a reverse proxy for one mirror that records each POST request and its response. If the
@@ -53,7 +56,7 @@ func Start(listener net.Listener, mirrorName string, target *url.URL, writer *hi
 }
 
 func newConnectionPool() *http.Transport {
-	return &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}
+	return &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 10 * time.Second}
 }
 
 // Close drops all connections and returns when their requests are recorded.

@@ -12,9 +12,11 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestProxyRecordsAcceptedRejectedAndUnansweredRequests(t *testing.T) {
@@ -90,5 +92,35 @@ func TestProxyRecordsAcceptedRejectedAndUnansweredRequests(t *testing.T) {
 	}
 	if len(cases) > 0 {
 		t.Errorf("%d requests were not recorded", len(cases))
+	}
+}
+
+func TestProxyKeepsTheConnectionsOfAMonitor(t *testing.T) {
+	const requestCount = 128
+	var arrivals sync.WaitGroup
+	var addresses sync.Map
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		addresses.Store(request.RemoteAddr, true)
+		arrivals.Done()
+		arrivals.Wait()
+		fmt.Fprint(writer, "tile")
+	}))
+	defer mirror.Close()
+	proxy := Start(testutil.Must(net.Listen("tcp", "127.0.0.1:0")), "mirror-1", testutil.Must(url.Parse(mirror.URL)), nil)
+	defer proxy.Close()
+	for range 2 {
+		arrivals.Add(requestCount)
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() { proxy.forwardRequest(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/tile", nil)) })
+		}
+		requests.Wait()
+	}
+	connectionCount := 0
+	for range addresses.Range {
+		connectionCount++
+	}
+	if connectionCount != requestCount {
+		t.Errorf("the proxy has opened %d connections, expected %d", connectionCount, requestCount)
 	}
 }
