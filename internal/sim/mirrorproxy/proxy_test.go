@@ -112,7 +112,9 @@ func TestProxyKeepsTheConnectionsOfAMonitor(t *testing.T) {
 		arrivals.Add(requestCount)
 		var requests sync.WaitGroup
 		for range requestCount {
-			requests.Go(func() { proxy.forwardRequest(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/tile", nil)) })
+			requests.Go(func() {
+				proxy.forwardRequest(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/tile", nil))
+			})
 		}
 		requests.Wait()
 	}
