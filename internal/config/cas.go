@@ -3,7 +3,6 @@ package config
 import (
 	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"heliotrope.example/mtca/internal/api/shardapi"
@@ -180,10 +179,15 @@ func (ca ListedCA) checkNamedURLs(problems *checker, urls []string, reason strin
 	}
 }
 
-// HasSameFurtherLogs reports whether every further CA that is active in c and next keeps the settings that only a restart applies.
-func (c *Cluster) HasSameFurtherLogs(next *Cluster) bool {
-	return !slices.ContainsFunc(c.ListActiveCAs(), func(ca ListedCA) bool {
-		changed := next.GetCA(ca.Index)
-		return ca.Index > 0 && changed.State == CAActive && (!reflect.DeepEqual(ca.Log, changed.Log) || ca.Sequencer.LogNumber != changed.Sequencer.LogNumber)
-	})
+// keepFurtherLogs gives each further CA that is active in c and running the settings of running that only a restart applies.
+func (c *Cluster) keepFurtherLogs(running *Cluster) {
+	c.FurtherCAs = slices.Clone(c.FurtherCAs)
+	for index, before := range running.FurtherCAs[:min(len(running.FurtherCAs), len(c.FurtherCAs))] {
+		if ca := &c.FurtherCAs[index]; ca.State == CAActive && before.State == CAActive {
+			ca.Log = before.Log
+			if c.GetCA(index+1).Sequencer.LogNumber != running.GetCA(index+1).Sequencer.LogNumber { // 0 stands for 1.
+				ca.Sequencer.LogNumber = before.Sequencer.LogNumber
+			}
+		}
+	}
 }

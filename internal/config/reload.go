@@ -19,6 +19,7 @@ func (n *Node) MergeReloaded(next *Node, isReloadable func(key string) bool) (me
 	merged.Cluster = mergeKeys(*n.Cluster, next.Cluster, func(key string) bool {
 		return isReloadable(key) && (key != "policy.allowed_suffixes" || !becomesPublic)
 	})
+	merged.Cluster.keepFurtherLogs(n.Cluster)
 	restartKeys = append(restartKeys, ListChangedKeys(merged.Cluster, next.Cluster)...)
 	if err := merged.Cluster.Check(); err != nil {
 		return nil, nil, fmt.Errorf("restart the node, because the changes are valid only together with those of %v: %w", restartKeys, err)

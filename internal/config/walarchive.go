@@ -156,6 +156,12 @@ const maxArchiveLatency = 700 * time.Millisecond
 func checkWALArchives(problems *checker, c *Cluster) {
 	groups := c.ListGroups()
 	owners := map[string]string{} // the key of the entry of each group, and of the default entry under ""
+	var retiredGroups []string    // An entry must keep its position, which names its node, and so needs a group.
+	for _, ca := range c.ListCAs() {
+		if ca.State == CARetired {
+			retiredGroups = append(retiredGroups, ca.FormatName("sequencer"))
+		}
+	}
 	for index, archive := range c.WALArchives {
 		key := fmt.Sprintf("wal_archives[%d]", index+1)
 		problems.require(archive.MaxLatency.Duration >= 0 && archive.MaxLatency.Duration <= maxArchiveLatency, key+".max_latency", archive.MaxLatency.String(),
@@ -167,7 +173,7 @@ func checkWALArchives(problems *checker, c *Cluster) {
 			problems.add("%s: expected either address, for a node, or s3, for a bucket", key)
 		}
 		for _, group := range archive.Groups {
-			problems.require(slices.Contains(groups, group), key+".groups", group, `"sequencer" or a shard, such as "shard-1"`)
+			problems.require(slices.Contains(groups, group) || slices.Contains(retiredGroups, group), key+".groups", group, `"sequencer" or a shard, such as "shard-1"`)
 			problems.require(owners[group] == "", key+".groups", group, "a group that "+owners[group]+" does not name too")
 			owners[group] = key
 		}

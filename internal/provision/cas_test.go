@@ -134,3 +134,43 @@ func TestInvalidChangeOfTheCAsWritesNothing(t *testing.T) {
 		t.Errorf("the return of an active CA to the reserve gives the error %v", err)
 	}
 }
+
+func TestUpdateGivesTheSavedTrustFileOfAReplicaTheCurrentCAs(t *testing.T) {
+	directory := createCluster(t, loadWithSecondCA(t, config.CAReserve))
+	saved := testutil.Must(verify.LoadTrust(filepath.Join(directory, TrustFile)))
+	testutil.Must(Update(loadWithSecondCA(t, config.CAActive), directory))
+	path := filepath.Join(directory, "sequencer-1", TrustFile)
+	saved.FurtherCAs, saved.Cosigners = nil, saved.Cosigners[1:]
+	testutil.RequireNoError(t, os.WriteFile(path, testutil.Must(saved.Marshal()), 0o644))
+	testutil.Must(Update(loadWithSecondCA(t, config.CAActive), directory))
+	if trust := testutil.Must(verify.LoadTrust(path)); len(trust.FurtherCAs) != 1 || len(trust.Cosigners) != len(saved.Cosigners) {
+		t.Errorf("the file has %d further CAs and %d mirrors, expected 1 and %d", len(trust.FurtherCAs), len(trust.Cosigners), len(saved.Cosigners))
+	}
+}
+
+func TestCAWithItsOwnWALArchiveCanRetire(t *testing.T) {
+	load := func(firstState, secondState config.CAState) *config.Cluster {
+		cluster := loadWithSecondCA(t, secondState)
+		cluster.CA.State, cluster.WALArchives = firstState, []config.WALArchive{
+			{Machine: config.Machine{Address: "archive1.example.com:7400"}, Groups: []string{"sequencer"}}, {Machine: config.Machine{Address: "archive2.example.com:7400"}},
+		}
+		return cluster
+	}
+	directory := createCluster(t, load(config.CAActive, config.CAReserve))
+	testutil.Must(Update(load(config.CAActive, config.CAActive), directory))
+	_, err := Update(load(config.CARetired, config.CAActive), directory)
+	testutil.RequireNoError(t, err)
+}
+
+func TestChangedLogNumberDelaysNoOtherChangeOfTheCAs(t *testing.T) {
+	running, next := &config.Node{Cluster: loadWithSecondCA(t, config.CAActive)}, &config.Node{Cluster: loadWithSecondCA(t, config.CAActive)}
+	next.Cluster.FurtherCAs[0].Sequencer.LogNumber = 2
+	next.Cluster.FurtherCAs = append(next.Cluster.FurtherCAs, config.FurtherCA{
+		ID: config.ID{TrustAnchorID: testutil.Must(mtc.ParseTrustAnchorID("32473.4"))}, State: config.CAReserve, Log: config.Log{URL: "http://log-3.example.com"},
+	})
+	merged, restartKeys, err := running.MergeReloaded(next, func(key string) bool { return key == "further_cas" })
+	testutil.RequireNoError(t, err)
+	if cas := merged.Cluster.ListCAs(); len(cas) != 3 || cas[1].Sequencer.LogNumber != 1 || !slices.Equal(restartKeys, []string{"further_cas"}) {
+		t.Errorf("the CAs are %+v and the restart keys %q, expected the third CA, and a restart for the log number", cas, restartKeys)
+	}
+}

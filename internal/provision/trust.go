@@ -27,6 +27,12 @@ func (p *provisioner) addTrust(path string) error {
 	return err
 }
 
+// hasOutdatedCAs reports whether the trust file of a sequencer replica has other CAs than p.trust, like a copy that was published earlier.
+func (p *provisioner) hasOutdatedCAs(member config.Member) bool {
+	trust, err := verify.LoadTrust(p.getPath(filepath.Join(member.Name, TrustFile)))
+	return err == nil && (trust.CACertificate != p.trust.CACertificate || !slices.Equal(trust.FurtherCAs, p.trust.FurtherCAs))
+}
+
 // addSequencerTrust gives a sequencer replica the current CAs, and the mirrors of its own trust file or else of another replica's.
 // Relying parties may still require those, although p.trust has a later policy.
 func (p *provisioner) addSequencerTrust(member config.Member) error {

@@ -109,7 +109,7 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 			return err
 		}
 	}
-	if member.Role == config.RoleSequencer && !slices.Equal(listCAStates(p.cluster), listCAStates(previous)) {
+	if member.Role == config.RoleSequencer && (!slices.Equal(listCAStates(p.cluster), listCAStates(previous)) || p.hasOutdatedCAs(member)) {
 		if err := p.addSequencerTrust(member); err != nil {
 			return err
 		}

@@ -50,8 +50,7 @@ func (s *Store) PrepareReload(checkCluster func(*config.Cluster) error) (*Reload
 		return nil, err
 	}
 	effective, restartKeys, err := s.effective.MergeReloaded(settings, func(key string) bool {
-		return s.isReloadable(key) || key == "wal_archives" && s.hasSameWALArchive(settings.Cluster) ||
-			key == "further_cas" && s.effective.Cluster.HasSameFurtherLogs(settings.Cluster)
+		return s.isReloadable(key) || key == "wal_archives" && s.hasSameWALArchive(settings.Cluster)
 	})
 	if err != nil {
 		return nil, err
@@ -91,7 +90,7 @@ func (s *Store) isReloadable(key string) bool {
 		return s.Initial.Role != config.RolePerspective
 	case "log_level", "storage.safe_to_prune_before", "mirror", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations", "ca.state", "ca.public_key",
+		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations", "ca.state", "ca.public_key", "further_cas",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required", "validation.pause_after_days":
 		return true
 	}
