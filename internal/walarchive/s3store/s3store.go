@@ -157,7 +157,8 @@ func (s *Store) listNames(ctx context.Context, prefix, startAfter string, limit 
 		if object.Err != nil {
 			return nil, s.describeError(prefix, object.Err)
 		}
-		if strings.HasSuffix(object.Key, "/") { // A console creates such an object for a directory.
+		// A console creates an object for a directory. Some services also list the key StartAfter, which pruning would delete.
+		if strings.HasSuffix(object.Key, "/") || object.Key <= options.StartAfter {
 			continue
 		}
 		names = append(names, ParseKey(strings.TrimPrefix(object.Key, s.prefix)))

@@ -2,10 +2,12 @@ package s3store
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -59,6 +61,19 @@ func TestMisaddressedBucketIsNotAnEmptyOne(t *testing.T) {
 	requireFailure(t, testutil.Must(New(config, "prefix", "group")).Create(t.Context(), incarnation, objectName, []byte("content")), "ignores If-None-Match")
 	if keys := server.ListKeys(t, "prefix/"); len(keys) > 0 {
 		t.Errorf("the bucket has the keys %q, expected none", keys)
+	}
+}
+
+func TestListingOmitsStartAfterOnEveryService(t *testing.T) {
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `<ListBucketResult><Contents><Key>prefix/group/manifest/01</Key></Contents>`+
+			`<Contents><Key>prefix/group/manifest/02</Key></Contents></ListBucketResult>`)
+	}))
+	defer service.Close()
+	config := s3archive.Config{Endpoint: service.URL, Region: "us-east-1", Bucket: "archive", AccessKeyID: "test", SecretAccessKey: "test"}
+	names, _, err := testutil.Must(New(config, "prefix", "group")).List(t.Context(), "group/manifest/", "group/manifest/01", 2)
+	if expected := []string{"group/manifest/02"}; err != nil || !slices.Equal(names, expected) {
+		t.Errorf("List = %q, %v, expected %q", names, err, expected)
 	}
 }
 
