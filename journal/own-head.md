@@ -15,6 +15,7 @@ that failed or delayed GETs, showed three results of a leader change in such an 
 | The fenced leader only tells its followers | The same gap. Kept as an addition; see below. |
 | Compare the size or ETag in a listing | Exact, but an ETag is no hash of the content with server-side encryption, and all stores need another listing. Rejected on paper. |
 | Append an object that overlaps the unknown head | It needs no tag. But its name differs from the one that a copy's next append has, so the conditional create no longer decides between them. Rejected on paper. |
+| Announce the tag of each append before it starts | It would also cover an append whose leader dies. But a repeated or late append has the same name and another tag, so a lost message would break the chain unnoticed. Rejected on paper. |
 | Count the length of the log as proof, as before | It grows with each fenced proposal and each election. |
 | **The replicas remember the last head that a leader has written** | Chosen. |
 
@@ -26,6 +27,8 @@ The last option reverses the burden of proof. A head is the group's only if it s
 - A leader that lists that head appends to it without a read.
 - One unknown object may follow, because a leader can die during an append. If its reads fail for 1.5 s, the leader starts a generation instead of a suspension, because only a write fences a copy.
   That generation needs no read of the log, so it becomes complete during the outage.
+- If the manifest is unreadable too, the suspension would last as long as the outage. After 8 s of that, the leader uploads a snapshot without any read. It cannot compare that snapshot with the previous one, so it checks by
+  a listing that the log still continues from its index. Otherwise a paused leader could replace a later snapshot, whose pruning has removed that log.
 - A leader whose append the store has rejected sets `IsOvertaken`, which withdraws that allowance from its successors.
 - A readable predecessor of the head is proof too. It covers a corrupt head after a power loss, when the stored value is several appends old.
 - An unreadable head of a later generation fences the leader if the store's incarnation is that of `OwnHead`. Otherwise it may be another CA's, and costs 15 s as before.
@@ -43,6 +46,12 @@ The last option reverses the burden of proof. A head is the group's only if it s
 - A group waits until reads work, instead of 15 s, if its replicas are two or more appends behind. That takes a read outage together with a power loss of all replicas under load, or with a leader that is cut off from its
   followers but not from the store. `recover` ends the wait.
 
+## On real processes
+With the scripts that had shown the bugs, once each: the originals acknowledged nothing for 30 s beside the copy's head. After a leader restart in an outage of the log's reads, the longest request took 0.5 s, and a loss of
+the disks lost no account. A hanging head was replaced within 6 s.
+
 ## What remains
+A leader that dies during an append in a read outage still causes a suspension, until the snapshot is stored.
+
 The allowance of one object is a guess. A copy that starts from a disk has acknowledged nothing with its first append, so the guess is safe. A clone of running machines acknowledges with its first. It forks if it
 has appended exactly once, and the original's leader has committed an entry and dies before the store has responded.

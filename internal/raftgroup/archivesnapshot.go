@@ -37,7 +37,8 @@ type snapshotUploader struct {
 	// intervalBytes of further log make the next snapshot due.
 	intervalBytes uint64
 	// isUnreadable means that those fields are zero because the store does not return the snapshot's manifest or lists.
-	isUnreadable bool
+	// skipsReads means that it may return no object at all.
+	isUnreadable, skipsReads bool
 
 	// corruption, unless it is nil, makes the next examineHead start a generation.
 	corruption error
@@ -123,6 +124,9 @@ func (a *archiver) callSnapshotStore(call func(context.Context) error, isRead bo
 			a.handleUnreadableObject(unreadable)
 		case errors.Is(err, walarchive.ErrCorrupt):
 			a.reportArchiveCorruption(err)
+		case isRead && !u.isLocated && !a.record.IsActive && a.phase == phaseAppending && a.readFailures.isUnreadable(err):
+			s.config.Logger.Warn("ending the suspension with a snapshot that needs no reads", "error", err)
+			*u = snapshotUploader{isLocated: true, isUnreadable: true, skipsReads: true, corruption: u.corruption}
 		case err != nil:
 			s.config.Logger.Warn("maintaining the archive failed", "error", err)
 			s.archiveHealth.cause = err.Error()
@@ -194,10 +198,18 @@ func (a *archiver) uploadSnapshot() {
 	state, upload := s.state, &snapshotUpload{overdueLogBytes: a.snapshots.logBytes + 2*a.snapshots.intervalBytes}
 	a.upload = upload
 	a.updatePacing()
+	beginSnapshot := a.archive.BeginSnapshot
+	if a.snapshots.skipsReads {
+		beginSnapshot = a.archive.BeginSnapshotWithoutReads
+	}
 	var snapshot *walarchive.Snapshot
 	a.callSnapshotStore(func(ctx context.Context) error {
+		writer, err := beginSnapshot(ctx)
+		if err != nil {
+			return err
+		}
 		return state.Guard.Run(func() (err error) {
-			snapshot, err = s.config.writeSnapshot(ctx, a.archive, state, upload.isPaced.Load)
+			snapshot, err = s.config.writeSnapshot(ctx, writer, state, upload.isPaced.Load)
 			return err
 		})
 	}, false, func() {
@@ -214,11 +226,7 @@ func (a *archiver) uploadSnapshot() {
 	})
 }
 
-func (c *Config) writeSnapshot(ctx context.Context, archive *walarchive.Archive, state *stateStore, isPaced func() bool) (_ *walarchive.Snapshot, err error) {
-	writer, err := archive.BeginSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (c *Config) writeSnapshot(ctx context.Context, writer *walarchive.SnapshotWriter, state *stateStore, isPaced func() bool) (_ *walarchive.Snapshot, err error) {
 	view, applied, err := state.takeSnapshot()
 	if err != nil {
 		return nil, err

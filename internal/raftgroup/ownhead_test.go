@@ -173,33 +173,45 @@ func TestLeaderChangeInAReadOutageCausesNoSuspension(t *testing.T) {
 	}
 }
 
+// checkSuspensionEnds commits commands until the archive is active, and then erases the group.
+func (g *testGroup) checkSuspensionEnds(timeout time.Duration) {
+	g.t.Helper()
+	for endTime := g.Elapsed() + timeout; g.findLeader().replica.IsArchiveSuspended(); g.commitEverySecond(1) {
+		if g.Elapsed() > endTime {
+			g.t.Fatalf("the archive is suspended after %v: %+v", timeout, g.findLeader().replica.Status().Archive)
+		}
+	}
+	g.commitEverySecond(30)
+	testutil.RequireNoError(g.t, g.checkRestoreOnEmptyDisks())
+}
+
 func TestUnknownOwnHeadIsReplacedDuringAReadOutage(t *testing.T) {
-	for _, latency := range []time.Duration{0, archiveCallTimeout} {
-		t.Run(latency.String(), func(t *testing.T) {
-			g := startArchivedGroup(t, 3)
-			g.commit(5)
-			g.failReads("/log/")
-			g.archive.UnreadableLatency = latency
-			startTime := g.Elapsed()
-			g.failNextAppend().Start()
-			if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
-				t.Errorf("the command took %v of virtual time, expected at most 4s", g.Elapsed()-startTime)
-			}
-			g.commitEverySecond(30)
-			if err := g.checkRestoreOnEmptyDisks(); err != nil {
-				t.Fatal(err)
-			}
-		})
+	for _, substring := range []string{"/", "/log/"} {
+		for _, latency := range []time.Duration{0, archiveCallTimeout} {
+			t.Run(fmt.Sprintf("%s, latency=%v", substring, latency), func(t *testing.T) {
+				g := startArchivedGroup(t, 3)
+				g.commit(5)
+				g.failReads(substring)
+				g.archive.UnreadableLatency = latency
+				startTime := g.Elapsed()
+				g.failNextAppend().Start()
+				if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
+					t.Errorf("the command took %v of virtual time, expected at most 4s", g.Elapsed()-startTime)
+				}
+				g.checkSuspensionEnds(10*time.Second + 4*latency)
+			})
+		}
 	}
 }
 
-func TestKnownIssueDeathDuringAnAppendInAReadOutageSuspendsTheArchive(t *testing.T) {
+func TestSuspensionEndsDuringAReadOutage(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.commit(5)
 	g.failReads("/")
-	g.failNextAppend().Start()
-	g.commitEverySecond(30)
-	testutil.ExpectFailure(t, g.checkRestoreOnEmptyDisks(), `the restore loses (\d+) acknowledged commands`, testutil.Severity{Min: 1, Max: 30})
+	g.archive.IsDown = true
+	g.commit(5)
+	g.archive.IsDown = false
+	g.checkSuspensionEnds(12 * time.Second)
 }
 
 func TestHangingHeadIsReplaced(t *testing.T) {

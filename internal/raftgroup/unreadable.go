@@ -51,6 +51,15 @@ func (f *readFailures) record(err error, now time.Duration, isOwn bool) {
 	}
 }
 
+// isUnreadable reports whether err is a failed read of an object in names.
+func (f *readFailures) isUnreadable(err error) bool {
+	readError, matches := errors.AsType[*walarchive.ReadError](err)
+	if matches {
+		_, matches = f.names.Load(readError.Name)
+	}
+	return matches
+}
+
 func (f *readFailures) getReplacementDelay() time.Duration {
 	return minUnreadableTime << min(f.replacementCount, maxUnreadableDoublings)
 }

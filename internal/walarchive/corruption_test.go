@@ -92,6 +92,18 @@ func TestOneCorruptPartEndsTheReuseOfAll(t *testing.T) {
 	requireState(t, commitRepair(t, archive, scrubErr, SnapshotInfo{Generation: 1, Index: 8}), makeRecords(100))
 }
 
+func TestOutdatedSnapshotDoesNotReplaceAnUnreadableOne(t *testing.T) {
+	store := createCompleteArchive(t)
+	archive, manifestNames := newTestArchive(t, store, 1), listNames(store, "manifest")
+	writer, err := archive.BeginSnapshotWithoutReads(t.Context())
+	requireErrorIs(t, err, nil)
+	writeRecords(t, writer, makeRecords(10))
+	_, err = writer.Commit(t.Context(), SnapshotInfo{Generation: 1, Index: 2})
+	if requireErrorIs(t, err, ErrHeadChanged); !slices.Equal(listNames(store, "manifest"), manifestNames) {
+		t.Errorf("the manifests are %q, expected %q", listNames(store, "manifest"), manifestNames)
+	}
+}
+
 func TestCorruptUploadOfAnInterruptedSnapshotIsReplaced(t *testing.T) {
 	store := NewMemoryStore()
 	archive := newTestArchive(t, store, 1)

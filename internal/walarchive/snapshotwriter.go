@@ -29,6 +29,8 @@ type SnapshotWriter struct {
 	// object only, so all parts are then uploaded again.
 	isParentIntact bool
 	parentSequence uint64
+	// skipsReads is set by BeginSnapshotWithoutReads.
+	skipsReads bool
 
 	mutex sync.Mutex
 	blobs map[blobHash]blobID // the stored blobs that the manifest may name
@@ -47,12 +49,21 @@ type SnapshotInfo struct {
 
 // BeginSnapshot starts the successor of the newest snapshot.
 func (a *Archive) BeginSnapshot(ctx context.Context) (*SnapshotWriter, error) {
+	return a.beginSnapshot(ctx, false)
+}
+
+// BeginSnapshotWithoutReads is BeginSnapshot for a store that lists and accepts objects, but returns none. It reuses no part.
+func (a *Archive) BeginSnapshotWithoutReads(ctx context.Context) (*SnapshotWriter, error) {
+	return a.beginSnapshot(ctx, true)
+}
+
+func (a *Archive) beginSnapshot(ctx context.Context, skipsReads bool) (*SnapshotWriter, error) {
 	parentSequence, incarnation, err := a.findNewestSequence(ctx)
 	if err != nil {
 		return nil, err
 	}
 	w := &SnapshotWriter{
-		archive: a, incarnation: incarnation, sequence: parentSequence + 1, parentSequence: parentSequence,
+		archive: a, incarnation: incarnation, sequence: parentSequence + 1, parentSequence: parentSequence, skipsReads: skipsReads,
 		blobs: map[blobHash]blobID{}, parts: map[string]part{},
 	}
 	if parentSequence == 0 {
@@ -63,7 +74,7 @@ func (a *Archive) BeginSnapshot(ctx context.Context) (*SnapshotWriter, error) {
 			return nil, err
 		}
 		w.sequence += head.generation
-	} else {
+	} else if !skipsReads {
 		w.parent, err = a.readSnapshot(ctx, parentSequence)
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return nil, err
@@ -222,7 +233,11 @@ func (w *SnapshotWriter) Commit(ctx context.Context, info SnapshotInfo) (*Snapsh
 
 // findHead accepts an unreadable head of the snapshot's generation, whose name shows that the log is not another CA's.
 func (w *SnapshotWriter) findHead(ctx context.Context, generation uint64) (Head, error) {
-	head, err := w.archive.FindHead(ctx)
+	head, err := w.archive.ListHead(ctx)
+	if err != nil || w.skipsReads && head.Generation == generation {
+		return head, err
+	}
+	head, err = w.archive.FindHeadFrom(ctx, head)
 	if _, isReadError := errors.AsType[*ReadError](err); isReadError && head.Generation == generation {
 		return head, nil
 	}
@@ -308,7 +323,22 @@ func (w *SnapshotWriter) checkCommit(ctx context.Context, snapshot *Snapshot) er
 	if err == nil && head.Generation > snapshot.Generation {
 		return fmt.Errorf("%w: generation %d has replaced generation %d", ErrHeadChanged, head.Generation, snapshot.Generation)
 	}
+	if err == nil && w.parent == nil && w.parentSequence != 0 && head.Generation == snapshot.Generation {
+		return w.checkLogFollows(ctx, snapshot)
+	}
 	return err
+}
+
+// checkLogFollows stands in for the comparison with an unreadable parent, which may be later and may have pruned the log.
+func (w *SnapshotWriter) checkLogFollows(ctx context.Context, snapshot *Snapshot) error {
+	name, err := w.archive.findFirstNeededName(ctx, snapshot.manifest)
+	if err != nil {
+		return err
+	}
+	if position, err := w.archive.names.parseLogName(name); err != nil || position.generation != snapshot.Generation {
+		return fmt.Errorf("%w: the log of generation %d starts after index %d", ErrHeadChanged, snapshot.Generation, snapshot.Index+1)
+	}
+	return nil
 }
 
 func (w *SnapshotWriter) keepPrevious(ctx context.Context, generation uint64) error {
