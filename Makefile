@@ -76,6 +76,7 @@ simulate: build ## Run SEEDS seeds of the deterministic simulation, with a tenth
 	bin/mtca-sim simulate --count $(SEEDS)
 	bin/mtca-sim simulate --seed 1000000000 --count $$(($(SEEDS) / 10))
 	bin/mtca-sim simulate --seed 2000000000 --count $$(($(SEEDS) / 2))
+	bin/mtca-sim simulate --seed 2900000000 --count $$(($(SEEDS) / 10))
 	bin/mtca-sim simulate --seed 3000000000 --count $$(($(SEEDS) / 10))
 	$(GO) test ./internal/sim/simulation -run TestPausedS -pause-stride 1
 

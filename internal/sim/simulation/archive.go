@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/sim/simenv"
@@ -11,6 +12,9 @@ import (
 // FirstArchiveSeed is the first seed in which the groups have a WAL archive. Its remainder by 3 selects what fails: the
 // archive beside the standard faults, any number of replicas' disks, or both, from which an operator recovers.
 const FirstArchiveSeed = 2_000_000_000
+
+// firstReadFaultSeed is the first archive seed in which a faulty archive also fails reads, while it lists and accepts objects.
+const firstReadFaultSeed = 2_900_000_000
 
 // archiveSnapshotBytes gives a snapshot after about 30 entries.
 const archiveSnapshotBytes = 128 << 10
@@ -52,6 +56,10 @@ func (c *cluster) runArchiveSeed(seed uint64) {
 			faults.after(2*maxFaultLength, func() { c.archive.IsDown = false })
 		}
 		faults.kinds = append(faults.kinds, listArchiveFaultKinds()...)
+		if seed >= firstReadFaultSeed && !isAging {
+			faults.kinds = append(faults.kinds, faultKind{"archive read faults", (*faultInjector).failArchiveReads})
+			faults.failArchiveReads(nil)
+		}
 	} else {
 		c.awaitCompleteArchives()
 		faults = startFaults(c, listRollbackFaultKinds())
@@ -109,6 +117,18 @@ func (f *faultInjector) stopArchive(*node) {
 	f.archive.IsDown = true
 	f.archive.Store.Restart()
 	f.after(2*maxFaultLength, func() { f.archive.IsDown = false })
+}
+
+// failArchiveReads makes the reads of some objects fail, or return wrong bytes.
+func (f *faultInjector) failArchiveReads(*node) {
+	substring := []string{"/", "/log/", "/blob/", "/manifest/"}[f.Random.IntN(4)]
+	isAffected := func(name string) bool { return strings.Contains(name, substring) }
+	if f.SampleChance(0.7) {
+		f.archive.IsUnreadable = isAffected
+	} else {
+		f.archive.IsReadCorrupted = isAffected
+	}
+	f.after(2*maxFaultDuration, func() { f.archive.IsUnreadable, f.archive.IsReadCorrupted = nil, nil })
 }
 
 func (f *faultInjector) fillArchive(*node) {

@@ -116,6 +116,7 @@ func (f *faultInjector) stop() {
 	f.logger.Info("faults stop")
 	f.Heal()
 	f.archive.IsDown, f.archive.IsFull, f.archive.InterceptCreate = false, false, nil
+	f.archive.IsUnreadable, f.archive.IsReadCorrupted = nil, nil
 	f.Network = simenv.NetworkConditions{Latency: f.Network.Latency}
 	for _, n := range f.listNodes() {
 		n.Disk.Intercept, n.WorkLatency = nil, time.Millisecond

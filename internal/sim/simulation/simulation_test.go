@@ -47,6 +47,10 @@ func TestArchiveSeeds(t *testing.T) {
 	checkSeeds(t, FirstArchiveSeed, 90, expectedEvents...)
 }
 
+func TestReadFaultSeeds(t *testing.T) {
+	checkSeeds(t, firstReadFaultSeed, 15, "maintaining the archive failed")
+}
+
 // In this seed the sequencer and its archive lose a certification, and a disk that has stored its batch record returns.
 func TestReturningDiskGivesUpALostBatchRecord(t *testing.T) {
 	checkSeeds(t, 2_800_000_928, 1, "a disk from before the loss returns")
