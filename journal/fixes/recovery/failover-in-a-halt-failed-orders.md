@@ -10,6 +10,15 @@ so it also serves for the second of two lost logs. The halt's own command cannot
 **What remains.** A restart of all replicas starts another history, which uses its own halt. Keeping the time would be unsafe: the disks may be a backup from during the halt, after which the original was recovered
 and logged further orders. Those would get a second leaf, whereas now they only become invalid.
 
+| Evidence that the disks are no such backup | Why it fails |
+|---|---|
+| The WAL archive confirms the history | A halt follows the loss of the archive, and a halted history writes no generation. |
+| No later log exists | The original can continue the same log, after `--dismiss-claim` or when its archive returns. |
+| No node has more than at the halt | The time exists for entries that no responding node shows, such as a delayed upload whose seal record is on an omitted reader. |
+
+So with an omitted or rolled-back node, both cases give the same inputs, and an invalid order is the safe result. If every node responds, the third test would work. It needs a survey of all nodes at the halt, which the first
+contradiction now ends, and a stored result. That was not built: the subscriber only has to order again, and a mistake gives a second leaf.
+
 **Cost.** One more command for each halt.
 
 **Tests.** `TestLeaderChangeDuringAHaltFailsNoLaterOrder`, `TestLossOfTwoLogsFailsNoLaterOrderOfTheHalt`, `TestBackupOfAHaltedGroupDoesNotDateALaterLoss`, and `TestKnownIssueRestartOfAllReplicasDuringAHaltFailsLaterOrders` for what remains.

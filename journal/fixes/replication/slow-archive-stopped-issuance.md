@@ -12,6 +12,9 @@
 An independent test (model-labelled) then stalled orders with a `max_latency` of 1 s, so the cluster file allows at most 700 ms. A suspended archive needs nothing to stay nearly current: with appends of 0.3 to 8 s,
 a restore loses only the commands of the last two (`TestSlowArchiveIsMissingOnlyTheCommandsOfTwoAppends`).
 
+**Why it cannot be a complete backup.** A response that precedes its append can be lost with the disks, so a complete archive adds its latency to each of an order's 25 or so sequential calls. At 400 ms those alone are the 10 s
+that an order may take. `max_latency` leaves the choice between the two promises to the operator, and the status reports which one is broken.
+
 **Side effect.** The changed timing showed that a leader waited 0.2 s before it acted on corruption, and forgot it if its term ended meanwhile. It now acts at once.
 
 **Tests.** `TestSlowArchiveIsSuspendedUntilItIsFast`, `TestModerateLatencyAndSingleStallsCauseNoSuspension`.
