@@ -441,9 +441,11 @@ mirrors = {format_nodes("mirror", format_mirror)}
                 "--directory", self.get_acme_url() + "/directory", "--frontends", ",".join(frontends),
                 "--tls-root", self.node_directory / "tls-root.pem", "--trust", self.node_directory / "trust.json", "--log-url", self.list_reader_urls()[0] + "/1",
                 "--landmark-fraction=1", "--landmark-wait=0s", f"--http01-listen={self.host}:{self.http01_port}", f"--dns-listen={self.host}:{self.dns_port}",
-                "--history", self.history, "--json", self.directory / "load.json", "--certificate-out", self.directory / "certificate.pem",
+                "--history", self.history, "--json", self.directory / "load.partial", "--certificate-out", self.directory / "certificate.pem",
                 *flags, *arguments.load_flag)
         finally:
+            if (self.directory / "load.partial").exists():  # The auditor may be waiting for the report.
+                (self.directory / "load.partial").rename(self.directory / "load.json")
             self.publish_file_list("history-of-run.json", self.history)
 
     def audit_log(self, start_time: float) -> None:

@@ -53,7 +53,7 @@ type Generator struct {
 	workers    workerpool.Pool
 	// largeStacks runs what may use ML-DSA. Otherwise each of the thousands of workers would grow its stack for it.
 	largeStacks workerpool.Pool
-	pending     sync.WaitGroup // orders and landmark fetches
+	pending     sync.WaitGroup // orders
 	// A backlog probe waits until this process has handled the input that is ready. Go runs new goroutines before it polls
 	// the network, so a busy generator would otherwise keep starting orders while the responses of older ones time out.
 	backlogProbes   [2]*tuning.Probe
@@ -215,7 +215,7 @@ func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 		g.statistics.writeProgress(g.config.Progress, g.inFlight[streamOrdinary].Load()+g.inFlight[streamFlood].Load())
 	})
 
-	defer g.startLandmarkWorkers()()
+	stopLandmarkWorkers := g.startLandmarkWorkers()
 	var group sync.WaitGroup
 	group.Go(func() { g.scheduleArrivals(loadCtx, streamOrdinary, g.config.Rate) })
 	if g.config.FloodRate > 0 {
@@ -236,6 +236,8 @@ func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 	g.statistics.endMeasurement()
 	group.Wait()
 	g.pending.Wait()
+	g.waitForLandmarkFetches(ctx)
+	stopLandmarkWorkers()
 	stopProgress()
 
 	report.VerifyUnit, report.ProofsVerified = g.idleUnit, g.config.Trust != ""

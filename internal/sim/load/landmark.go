@@ -21,6 +21,7 @@ const (
 	maxLandmarkFetches    = 4_000_000
 	maxLandmarkWorkers    = 1024
 	snapshotRetryInterval = 200 * time.Millisecond
+	landmarkPollInterval  = 10 * time.Millisecond
 )
 
 // landmarkVerifier is a relying party that updates its snapshot when it meets an unknown landmark.
@@ -81,23 +82,35 @@ type landmarkFetch struct {
 }
 
 // startLandmarkWorkers starts the goroutines that repeat landmark fetches. Their number is bounded, because all
-// subscribers of a storm wait for the same landmark. stop requires that no fetch is pending.
+// subscribers of a storm wait for the same landmark. stop abandons the fetches that are not due.
 func (g *Generator) startLandmarkWorkers() (stop func()) {
 	if g.config.LandmarkFraction == 0 {
 		return func() {}
 	}
 	g.dueLandmarks = make(chan *landmarkFetch, maxLandmarkFetches)
+	stopped := make(chan struct{})
 	var workers sync.WaitGroup
 	for range min(maxLandmarkWorkers, g.config.MaxInFlight) {
 		workers.Go(func() {
-			for fetch := range g.dueLandmarks {
-				g.attemptLandmarkFetch(fetch)
+			for {
+				select {
+				case fetch := <-g.dueLandmarks:
+					g.attemptLandmarkFetch(fetch)
+				case <-stopped:
+					return
+				}
 			}
 		})
 	}
 	return func() {
-		close(g.dueLandmarks)
+		close(stopped)
 		workers.Wait()
+	}
+}
+
+// waitForLandmarkFetches returns when none is left, or ctx ends. No order may be in progress.
+func (g *Generator) waitForLandmarkFetches(ctx context.Context) {
+	for g.landmarkFetches.Load() > 0 && timeutil.Sleep(ctx, landmarkPollInterval) == nil {
 	}
 }
 
@@ -112,7 +125,6 @@ func (g *Generator) startLandmarkFetch(order *plannedOrder) {
 		g.statistics.recordLandmark(OutcomeDropped, 0, nil)
 		return
 	}
-	g.pending.Add(1)
 	g.attemptLandmarkFetch(&landmarkFetch{time.Now(), order.account, order.clientType, order.alternateURL, order.record.Serial, order.record.LeafHash})
 }
 
@@ -133,7 +145,6 @@ func (g *Generator) attemptLandmarkFetch(fetch *landmarkFetch) {
 		g.statistics.recordLandmark(OutcomeTimeout, time.Since(fetch.issued), err)
 	}
 	g.landmarkFetches.Add(-1)
-	g.pending.Done()
 }
 
 // fetchLandmarkCertificate returns a positive delay if the certificate is not ready.
