@@ -73,6 +73,12 @@ type simulatedNetwork struct {
 	pipelineDepth int
 	// resolverDelay adds to all responses of the resolver.
 	resolverDelay time.Duration
+	// serviceTime, if set, is the time that the resolver needs for each query, one after the other. It drops those that would wait over 3 s.
+	serviceTime time.Duration
+	queueMutex  sync.Mutex
+	queueEnd    time.Time
+	// furtherAddressCount is the number of further addresses of this resolver in the configuration.
+	furtherAddressCount int
 	// hasNoDescriptor makes every new socket for the resolver fail.
 	hasNoDescriptor atomic.Bool
 	// secondResolver, if set, has the faults of another resolver.
@@ -99,6 +105,9 @@ func (n *simulatedNetwork) start(t *testing.T, config Config) *fixture {
 	config.Dial, config.DialResolver, config.CAAIdentities = n.dialSite, n.dialResolver, []string{"ca.test"}
 	config.AllowedRanges = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/32")}
 	config.Resolvers = []string{"resolver.test:53"}
+	for index := range n.furtherAddressCount {
+		config.Resolvers = append(config.Resolvers, fmt.Sprintf("resolver%d.test:53", index))
+	}
 	if n.secondResolver != nil {
 		n.secondResolver.origin = n.origin
 		config.Resolvers = append(config.Resolvers, "second.test:53")
@@ -201,10 +210,25 @@ var getSiteTLSConfig = sync.OnceValue(func() *tls.Config {
 	return config
 })
 
+// waitInQueue reports whether the resolver has accepted a query, after its serviceTime.
+func (n *simulatedNetwork) waitInQueue() bool {
+	n.queueMutex.Lock()
+	delay := max(time.Until(n.queueEnd), 0) + n.serviceTime
+	isAccepted := delay <= 3*time.Second
+	if isAccepted {
+		n.queueEnd = time.Now().Add(delay)
+	}
+	n.queueMutex.Unlock()
+	if isAccepted {
+		time.Sleep(delay)
+	}
+	return isAccepted
+}
+
 // respondToQuery returns nil for no response.
 func (n *simulatedNetwork) respondToQuery(packed []byte, isTCP bool) []byte {
 	var query dns.Msg
-	if query.Unpack(packed) != nil {
+	if !n.waitInQueue() || query.Unpack(packed) != nil {
 		return nil
 	}
 	question, arrivalTime := query.Question[0], time.Now()

@@ -487,6 +487,18 @@ func TestResolverThatDropsBurstsFailsNoHealthySite(t *testing.T) {
 	}
 }
 
+// A lookup reaches the last resolvers too late for a control.
+func TestManyResolversThatDropBurstsFailNoHealthySite(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T) {
+		n := &simulatedNetwork{maxBurstSize: 2, furtherAddressCount: 19}
+		counts := n.start(t, Config{}).countResults(n, methodDNS, "site%d.test", 1000)
+		if counts[acme.ServerInternal] == 0 || counts[acme.ServerInternal]+counts[""] != 1000 {
+			t.Errorf("results by problem type: %v, expected local failures and no others", counts)
+		}
+	})
+}
+
 // Unresponsive domains are almost all of the load, and share their batches with the other checks.
 func TestManyUnresponsiveDomainsAreNoOverload(t *testing.T) {
 	t.Parallel()

@@ -49,8 +49,8 @@ func (c *control) handleResponse(response []byte, id uint16) {
 	}
 }
 
-// HasDroppedQuery reports whether a resolver has dropped a control of lookup, and every other one has too or is in an outage.
-// The lookup's failure or delay then says nothing about its domain.
+// HasDroppedQuery reports whether a resolver has dropped a control of lookup, and every other one that has responded to a control has
+// too or is in an outage. The lookup's failure or delay then says nothing about its domain.
 func (c *Client) HasDroppedQuery(lookup *Lookup) (isDropped bool) {
 	lookup.controlMutex.Lock()
 	controls := lookup.controls
@@ -58,12 +58,13 @@ func (c *Client) HasDroppedQuery(lookup *Lookup) (isDropped bool) {
 	if len(controls) == 0 {
 		return false
 	}
-	for _, server := range *c.servers.Load() {
-		h := c.monitors[server].getHealth()
+	for server, m := range c.monitors {
+		h := m.getHealth()
 		isLost := func(c *control) bool { return c.server == server && c.isOverdue.Load() && !c.hasResponse.Load() }
+		isAnswered := func(c *control) bool { return c.server == server && c.hasResponse.Load() }
 		if h.mustRecurse() && slices.ContainsFunc(controls, isLost) {
 			isDropped = true
-		} else if !h.hasOutageSince(lookup.controlStart) {
+		} else if slices.ContainsFunc(controls, isAnswered) && !h.hasOutageSince(lookup.controlStart) {
 			return false
 		}
 	}
