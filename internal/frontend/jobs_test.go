@@ -146,3 +146,21 @@ func TestCAAChecksTakeSlotsForTheirLookups(t *testing.T) {
 		return nil
 	})
 }
+
+// overloadedValidator has resolvers that take no further order.
+type overloadedValidator struct{ acceptingValidator }
+
+func (overloadedValidator) AdmitOrder() bool { return false }
+
+func TestOverloadedResolversRejectOnlyNewOrders(t *testing.T) {
+	subscriber := newTestAccount(t)
+	subscriber.frontend.setValidator(overloadedValidator{})
+	response := subscriber.post(t, pathNewOrder, `{"identifiers":[{"type":"dns","value":"a.test"}]}`)
+	if response.Status != http.StatusServiceUnavailable || !strings.Contains(string(response.Body), "resolvers are overloaded") {
+		t.Errorf("a new order: status %d and body %s, expected 503 for the resolvers", response.Status, response.Body)
+	}
+	response = subscriber.post(t, pathChallenge+"/"+shardapi.NewOrderID(0, time.Now()).String()+"/0/http-01", "{}")
+	if response.Status != http.StatusOK {
+		t.Errorf("a challenge: status %d and body %s, expected 200", response.Status, response.Body)
+	}
+}

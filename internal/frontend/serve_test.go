@@ -42,6 +42,8 @@ func (acceptingValidator) Validate(context.Context, validation.Request) ([]byte,
 	return nil, nil
 }
 
+func (acceptingValidator) AdmitOrder() bool { return true }
+
 func (acceptingValidator) StartAddressLookups(acme.Identifier) *validation.AddressLookups { return nil }
 
 func (acceptingValidator) CheckCAA(context.Context, string, []validation.CAAName) ([]byte, *acme.Problem) {

@@ -68,6 +68,9 @@ func New(config Config) (*Validator, error) {
 // Err returns an error while Config.RequireDNSSEC leaves no resolver. DNS lookups are then local failures.
 func (v *Validator) Err() error { return v.resolver.Err() }
 
+// AdmitOrder reports whether the resolvers have the capacity for the checks of one more order.
+func (v *Validator) AdmitOrder() bool { return v.resolver.AdmitWork() }
+
 // Close ends the DNS lookups and the retries in progress. Later calls of the Validator report a local failure.
 func (v *Validator) Close() {
 	v.resolver.Close()

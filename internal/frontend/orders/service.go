@@ -45,6 +45,7 @@ import (
 
 // Validator checks control of identifiers and CAA records, as validation.Validator does.
 type Validator interface {
+	AdmitOrder() bool
 	StartAddressLookups(identifier acme.Identifier) *validation.AddressLookups
 	Validate(ctx context.Context, request validation.Request) ([]byte, *acme.Problem)
 	CheckCAA(ctx context.Context, accountURL string, names []validation.CAAName) ([]byte, *acme.Problem)
@@ -113,10 +114,13 @@ func (s *Service) Authorizations() *Authorizations { return s.authorizations }
 // Close releases the idle workers. Another frontend resumes unfinished jobs.
 func (s *Service) Close() { s.jobs.workers.Close() }
 
-// CheckCapacity returns a problem if the validation or finalization of a new order of client would find no slot.
+// CheckCapacity returns a problem if the validation or finalization of a new order of client would find no slot, or overload the resolvers.
 func (s *Service) CheckCapacity(client admission.Client) error {
 	if !s.jobs.validationSlots.HasRoom(client) || !s.jobs.sockets.all.HasRoom(client) || !s.jobs.finalizationSlots.HasRoom(client) {
 		return newTooManyJobsProblem()
+	}
+	if !s.authorizations.validator.AdmitOrder() {
+		return call.NewUnavailable("the CA's DNS resolvers are overloaded")
 	}
 	return nil
 }

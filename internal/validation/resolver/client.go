@@ -58,6 +58,7 @@ type Client struct {
 	ctx             context.Context // ends at Close
 	cancel          context.CancelFunc
 	dial            DialFunc
+	limit           lookupLimit
 
 	mutex     sync.Mutex
 	queued    map[Question]*Lookup // not sent yet
@@ -105,8 +106,9 @@ type Lookup struct {
 	answer       Answer
 	err          error
 
-	isMarker bool   // see stream
-	fallback *batch // the batch that took over from a stream; guarded by the mutex of that stream
+	limit    *lookupLimit // counts the lookup, unless it is nil
+	isMarker bool         // see stream
+	fallback *batch       // the batch that took over from a stream; guarded by the mutex of that stream
 
 	controlStart time.Time // see StartWithControls; not changed once the lookup is sent
 	controlMutex sync.Mutex
@@ -133,7 +135,8 @@ func (c *Client) StartWithControls(question Question, controlStart time.Time) *L
 		return lookup
 	}
 	lookup := newLookup(question)
-	lookup.controlStart = controlStart
+	lookup.controlStart, lookup.limit = controlStart, &c.limit
+	c.limit.pendingCount.Add(1)
 	c.queued[question] = lookup
 	switch {
 	case len(c.queued) == 1:
@@ -212,6 +215,9 @@ func (l *Lookup) finish(answer Answer, err error) bool {
 		return false
 	}
 	l.answer, l.err = answer, err
+	if l.limit != nil {
+		l.limit.recordResult(err)
+	}
 	close(l.done)
 	return true
 }

@@ -54,6 +54,8 @@ type health struct {
 	state State
 	// latency is that of the latest query that needs no recursion, and so depends on no subscriber. It is at most about probeTimeout.
 	latency time.Duration
+	// minLatency is the lowest latency so far, or 0 before the first probe.
+	minLatency time.Duration
 	// hasRootAnswer is set once the resolver has answered for the root zone, and hasRecursed once it has for a random name.
 	hasRootAnswer, hasRecursed bool
 	// isPublic is set by RequireDNSSEC without allowIsolated, and refusesProbes if the latest probe had a random name refused.
@@ -83,6 +85,7 @@ func (c *Client) StartProbes() {
 		go m.run()
 		go m.runFirstRecursion()
 	}
+	go c.adjustLimit()
 }
 
 // runFirstRecursion waits longer than a probe for one random name. A resolver with a cold cache can miss the first probe, and
@@ -200,6 +203,9 @@ func (m *monitor) recordLatency(latency time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.latency = latency
+	if m.minLatency == 0 || latency < m.minLatency {
+		m.minLatency = max(latency, 1)
+	}
 }
 
 func (m *monitor) recordRootResult(root *Lookup) {
