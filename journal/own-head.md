@@ -40,6 +40,8 @@ The last option reverses the burden of proof. A head is the group's only if it s
 - An unchecked history defers its generation. It then read the hanging head again, and served for 10 s without fencing the copy (2 of the first 20 seeds). It now starts the generation at the check.
 - Denied reads made a leader start a generation every 7 ms; see [that bug](fixes/replication/false-corruption-ended-a-generation.md).
 
+Reading the change again showed a regression: a store that returned after 1.5 to 1.8 s lost its generation, because the outage counted against the first read. `TestRestartOfTheStoreKeepsTheGeneration` shows it.
+
 ## Cost
 - About 60 bytes for each envelope, and about 120 for each write of the log. One more fsync when a group becomes idle.
 - A shard's leader sends a deferred release notice when it starts the next append before the next entry. Without that, the followers were two objects behind after pipelined appends.
@@ -54,4 +56,5 @@ the disks lost no account. A hanging head was replaced within 6 s.
 A leader that dies during an append in a read outage still causes a suspension, until the snapshot is stored.
 
 The allowance of one object is a guess. A copy that starts from a disk has acknowledged nothing with its first append, so the guess is safe. A clone of running machines acknowledges with its first. It forks if it
-has appended exactly once, and the original's leader has committed an entry and dies before the store has responded.
+has appended exactly once, and the original's leader has committed an entry and dies before the store has responded. The first object of a generation is
+not conditional on the head either, so a copy can still append between the last listing and that object, which are two commits apart.

@@ -338,3 +338,21 @@ func (m *archiveModel) runCopiesInAReadOutage() {
 	m.RunUntil(5*time.Minute, func() bool { return m.findLeader() != nil })
 	m.checkRepair()
 }
+
+// The replicas know no head of the store's next incarnation, and the time of the outage must not count against its read.
+func TestRestartOfTheStoreKeepsTheGeneration(t *testing.T) {
+	for duration := time.Second; duration <= 2*time.Second; duration += tickInterval {
+		t.Run(duration.String(), func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			generation := g.findLeader().replica.Status().Archive.Generation
+			g.archive.IsDown = true
+			g.archive.Store.Restart()
+			g.After(duration, func() { g.archive.IsDown = false })
+			g.commit(1)
+			g.awaitCompleteArchive()
+			if status := g.findLeader().replica.Status().Archive; status.Generation != generation {
+				t.Errorf("the status is %+v, expected the generation %d", status, generation)
+			}
+		})
+	}
+}

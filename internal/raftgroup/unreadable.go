@@ -19,8 +19,12 @@ const (
 	maxUnreadableDoublings = 8
 )
 
-// headReadTicks leaves the time for a listing before the suspension.
-const headReadTicks = suspensionTicks - 3
+const (
+	// headReadTicks leaves the time for a listing before the suspension.
+	headReadTicks = suspensionTicks - 3
+	// A first read counts as failing only after minHangingReadTicks, because an outage that has ended may have used up headReadTicks.
+	minHangingReadTicks = 10
+)
 
 // readFailures finds the objects that a store which otherwise responds does not return, so that the leader replaces them.
 type readFailures struct {
@@ -115,7 +119,8 @@ func (a *archiver) recordPredecessor(predecessor walarchive.Head) {
 // new generation becomes complete without that object, and it fences a copy of the group, which a suspension does not.
 func (a *archiver) replaceHeadInsteadOfSuspending() {
 	health, listed := &a.session.archiveHealth, a.listedHead
-	isReadFailing := a.phase == phaseReading && a.isCalling || a.phase == phaseLocating && !a.isCalling && isReadError(health.lastError)
+	isReadFailing := a.phase == phaseReading && a.isCalling && (a.callTicks >= minHangingReadTicks || isReadError(health.lastError)) ||
+		a.phase == phaseLocating && !a.isCalling && isReadError(health.lastError)
 	if isReadFailing && a.record.IsActive && health.failedTicks >= headReadTicks && a.unreadableHead == nil &&
 		listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
 		a.callCount++ // Abandons a read in progress.
