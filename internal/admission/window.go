@@ -19,9 +19,12 @@ const (
 	adjustmentTime, maxDelayRatio = 3 * time.Second, 4
 	// maxBaseline is the latency from which a backend counts as congested whatever the cause.
 	maxBaseline = 1500 * time.Millisecond
-	// Within windowOverloadTime of a rejection, the queue contains only two windows, or at least minWindowQueueLength calls. A long
-	// queue absorbs a failover, but in a lasting overload it would only delay every order.
-	windowOverloadTime, minWindowQueueLength = 2 * time.Second, 16
+	// Within windowOverloadTime of a rejection, the queue contains only overloadWindowCount windows, or at least minWindowQueueLength
+	// calls. A long queue absorbs a failover, but in a lasting overload it would only delay every order.
+	windowOverloadTime, overloadWindowCount, minWindowQueueLength = 2 * time.Second, 4, 16
+	// A call that has waited for maxWindowFairWait goes ahead of the clients' turns, or in an overload is rejected. The turns would put
+	// the whole wait of a backlog on the largest clients, and reject their calls although all could be on time.
+	maxWindowFairWait = 3 * time.Second
 )
 
 // CallResult is what the end of a call says about its backend.
@@ -63,7 +66,11 @@ type windowRound struct {
 }
 
 // NewWindow returns a window without calls.
-func NewWindow() *Window { return &Window{size: initialWindowSize, queue: NewQueue()} }
+func NewWindow() *Window {
+	w := &Window{size: initialWindowSize, queue: NewQueue()}
+	w.queue.staleAge = time.Hour // Serving the newest first would let the oldest time out, which counts as an overload.
+	return w
+}
 
 // Acquire waits for the turn of client for up to timeout, and reports false if it is rejected. After true, call Release once.
 func (w *Window) Acquire(client Client, cost int64, timeout time.Duration) bool {
@@ -77,7 +84,8 @@ func (w *Window) Acquire(client Client, cost int64, timeout time.Duration) bool 
 	waiter, now := make(channelWaiter, 1), time.Now()
 	capacity, rejectedCount := int64(windowQueueLength), w.queue.rejectedCount
 	if w.isOverloaded(now) {
-		capacity = min(max(int64(2*w.size), minWindowQueueLength), capacity)
+		w.queue.RejectBefore(now.Add(-maxWindowFairWait))
+		capacity = min(max(int64(overloadWindowCount*w.size), minWindowQueueLength), capacity)
 	}
 	item := w.queue.pushItem(Item{Client: client, Cost: cost, Size: 1, StartTime: now, Waiter: waiter}, capacity)
 	if w.queue.rejectedCount > rejectedCount {
@@ -144,9 +152,17 @@ func (w *Window) Release(startTime time.Time, result CallResult) (size int, isRe
 	}
 	for w.hasRoom() && w.queue.Len() > 0 {
 		w.addCall()
-		w.queue.Pop(now).Waiter.Resume(true)
+		w.popWaiter(now).Resume(true)
 	}
 	return int(w.size), isReduced
+}
+
+func (w *Window) popWaiter(now time.Time) Waiter {
+	if oldest := w.queue.getOldest(); now.Sub(oldest.StartTime) >= maxWindowFairWait && !w.isOverloaded(now) {
+		w.queue.removeItem(oldest)
+		return oldest.Waiter
+	}
+	return w.queue.Pop(now).Waiter
 }
 
 func (w *Window) addSample(latency time.Duration, result CallResult) {

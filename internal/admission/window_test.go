@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -160,6 +161,28 @@ func TestWindowRecoversFromAStall(t *testing.T) {
 			orders.Wait()
 			if !allowsRejections && during.onTime != during.offered || after.onTime != after.offered {
 				t.Errorf("the orders had %+v, and from 10 s after the stall %+v", *during, *after)
+			}
+		})
+	}
+}
+
+// For 8 s the backend has half of its capacity, which leaves a backlog of 3 s.
+func TestWindowAbsorbsAShortSlowdownAtPeakLoad(t *testing.T) {
+	for _, networkCount := range []uint64{1, 35, 100_000} {
+		runWithBackend(t, fmt.Sprint(networkCount, " networks"), func(t *testing.T, backend *modelBackend, orders *sync.WaitGroup) {
+			const rate, stallInterval = backendCapacity * 8 / 10, 100 * time.Millisecond
+			random, counts := rand.New(rand.NewPCG(1, 1)), new(orderCounts)
+			accounts := rand.NewZipf(random, 1.01, 1, 2999)
+			for elapsed := time.Duration(0); elapsed < 40*time.Second; elapsed += time.Second / rate {
+				if elapsed%stallInterval == 0 && elapsed >= 5*time.Second && elapsed < 13*time.Second {
+					backend.change(stallInterval/2, backend.delay)
+				}
+				client := Client{random.Uint64N(networkCount), accounts.Uint64()}
+				orders.Go(func() { backend.performOrder(client, counts) })
+				time.Sleep(time.Second / rate)
+			}
+			if orders.Wait(); counts.onTime != counts.offered {
+				t.Errorf("the orders had %+v, expected all on time", *counts)
 			}
 		})
 	}
