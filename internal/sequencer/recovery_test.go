@@ -234,6 +234,20 @@ func TestNextLogAbandonsUncertifiedEntries(t *testing.T) {
 	}
 }
 
+func TestAbandonedEntriesWithASealAreReportedAsLogged(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(2)
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	abandoned := shard.Finalize(3)
+	shard.Submit(abandoned)
+	cluster.WaitUntil("the entries are sealed", func() bool { return cluster.WaitForLeader().Status().SealedSize == 5 })
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	span := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout)).Spans[0]
+	if !slices.Equal(span.LeafHashes, make([]mtc.Hash, 3)) || !slices.Equal(span.LoggedHashes, []mtc.Hash{abandoned[0].LeafHash, abandoned[1].LeafHash, abandoned[2].LeafHash}) {
+		t.Errorf("the span is %+v, expected 3 logged entries that are not valid", span)
+	}
+}
+
 func TestNewLeaderWaitsForAQuorumOfCheckpoints(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(1)

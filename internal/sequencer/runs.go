@@ -186,12 +186,18 @@ func readSpans(logs []*logstore.Log, outcomes []state.Outcome) ([]sequencerapi.S
 	spans := make([]sequencerapi.Span, len(outcomes))
 	for i, found := range outcomes {
 		spans[i] = sequencerapi.Span{FirstSequence: found.FirstSequence, FirstSerial: found.FirstSerial}
-		if found.IsAbandoned {
-			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
-			continue
-		}
 		var err error
 		start := found.FirstSerial.Index()
+		if found.IsAbandoned {
+			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
+			if found.SealedCount > 0 {
+				spans[i].LoggedHashes, err = logs[i].Tiles.ReadLeafHashes(start, start+found.SealedCount)
+			}
+			if err != nil && !errors.Is(err, tilestore.ErrPruned) {
+				return nil, markUnavailable(err)
+			}
+			continue
+		}
 		spans[i].LeafHashes, err = logs[i].Tiles.ReadLeafHashes(start, start+found.Count)
 		if errors.Is(err, tilestore.ErrPruned) { // Only a landmark marks entries as expired, and a quiet log has none.
 			spans[i].LeafHashes, spans[i].IsPruned = make([]mtc.Hash, found.Count), true

@@ -108,7 +108,8 @@ type Span struct {
 	FirstSerial   mtc.Serial
 	LeafHashes    []mtc.Hash
 	IsPruned      bool // Then even a null entry has the zero hash.
-	// LoggedHashes is LeafHashes with the log's hashes of the revoked and expired entries too. It is empty if the span has none.
+	// LoggedHashes is LeafHashes with the log's hashes of the revoked, expired and abandoned entries too. It is empty if the span has
+	// none, and ends with the last checkpoint of a closed log.
 	LoggedHashes []mtc.Hash
 }
 

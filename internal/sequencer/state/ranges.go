@@ -55,6 +55,8 @@ func ListSerialRanges(database pebble.Reader, start, end mtc.Serial) (ranges []s
 type Outcome struct {
 	sequencerapi.IndexRange
 	IsAbandoned bool
+	// SealedCount is how many of the abandoned entries, from the first, are in the closed log's last checkpoint.
+	SealedCount uint64
 	// IsExpired is true once the revocations of the entries may be deleted, so that any of them may have been late.
 	IsExpired bool
 	Revoked   []mtc.Serial
@@ -178,6 +180,8 @@ func (v *View) ListOutcomes(database pebble.Reader, id StreamID, sequence uint64
 			next.IsExpired = index < v.machine.Logs[logNumber-1].ExpiredSize
 		} else if next.IsAbandoned = logNumber < v.machine.getLogNumber(); !next.IsAbandoned {
 			return false
+		} else if sealedSize := v.machine.Logs[logNumber-1].Seal.Size; index < sealedSize {
+			next.SealedCount = min(next.Count, sealedSize-index)
 		}
 		outcomes = append(outcomes, next)
 		sequence, remaining = sequence+next.Count, remaining-next.Count
