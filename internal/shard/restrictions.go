@@ -68,6 +68,9 @@ func (c *restrictionCopier) numberPending() {
 		return
 	}
 	keys, err := state.ListPendingRestrictions(c.replica.BufferedState())
+	if err == nil && len(keys) == 0 {
+		keys, err = c.state.ListUnmarkedRules(c.replica.BufferedState())
+	}
 	if c.mayHavePending = len(keys) > 0; reportReadError(c.replica, err) != nil || !c.mayHavePending {
 		return
 	}

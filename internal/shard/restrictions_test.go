@@ -97,6 +97,25 @@ func TestRestrictionsAreCopiedAgainToASequencerThatHasLostThem(t *testing.T) {
 	}
 }
 
+func TestRulesOfAnEarlierReleaseAreCopiedOnce(t *testing.T) {
+	f := newFixture(t)
+	f.number = 1 // Like an earlier release, the second shard stores rules without a mark.
+	f.restartShard()
+	call(f, shardapi.StoreRules, &shardapi.StoreRulesRequest{List: shardapi.RuleList{Version: 7}})
+	if f.restartShard(); len(f.restrictions) != 0 {
+		t.Fatalf("the second shard has copied %d restrictions, expected none", len(f.restrictions))
+	}
+	f.number = 0
+	f.restartShard()
+	f.restartShard()
+	if len(f.restrictions) != 1 {
+		t.Fatalf("the sequencer has %d restrictions, expected 1", len(f.restrictions))
+	}
+	if list, err := rpc.Decode[shardapi.RuleList](f.restrictions[0].Value); err != nil || list.Version != 7 {
+		t.Errorf("the copy is %+v, expected the rules of version 7; error %v", list, err)
+	}
+}
+
 // The archive confirms the old disk, so the shard accepts suspensions until the sequencer responds. They must not hide the loss.
 func TestSuspensionsAfterARollbackDoNotHideALostDeactivation(t *testing.T) {
 	f := newFixture(t)

@@ -34,6 +34,8 @@ type fixture struct {
 	fakeSequencer
 	// second, unless it is nil, is the sequencer of the second CA of the shard's later processes.
 	second *fakeSequencer
+	// number is the Config.Number of the shard's later processes.
+	number uint16
 }
 
 // fakeSequencer certifies every entry within 250 ms.
@@ -81,7 +83,7 @@ func newFixture(t *testing.T) *fixture {
 				Loop: p, FS: p.FS, Directory: "raft", Group: "shard", ID: 1, Mux: p.Mux, Logger: p.Logger,
 				Random: p.Random, TunePebble: simenv.TunePebble,
 			},
-			Sequencers: []Sequencer{{Caller: p.Dial("sequencer")}}, IssuanceRetention: testRetention,
+			Sequencers: []Sequencer{{Caller: p.Dial("sequencer")}}, IssuanceRetention: testRetention, Number: f.number,
 		}
 		if f.second != nil {
 			config.Sequencers = append(config.Sequencers, Sequencer{Caller: p.Dial("ca-2-sequencer")})

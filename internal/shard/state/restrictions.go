@@ -90,6 +90,17 @@ func ListPendingRestrictions(reader writebuffer.Reader) (recordKeys [][]byte, er
 	return recordKeys, err
 }
 
+// ListUnmarkedRules returns a RestrictionCommand.PendingKeys for the rules if an earlier release has stored them, without a mark.
+func (s *State) ListUnmarkedRules(reader writebuffer.Reader) (recordKeys [][]byte, err error) {
+	if s.accounts.shard != 0 || s.metadata.RuleVersion == 0 {
+		return nil, nil
+	}
+	if mark, err := getRestrictionMark(reader, []byte{tableRules}); err != nil || *mark != (restrictionMark{}) {
+		return nil, err
+	}
+	return [][]byte{{tableRules}}, nil
+}
+
 // ListRestrictions returns the current values of the next records whose number exceeds after.
 func ListRestrictions(reader writebuffer.Reader, after uint64) (records []sequencerapi.Restriction, err error) {
 	lower, byteCount := makeRestrictionOrderKey(after+1, nil), 0
