@@ -19,6 +19,9 @@ const (
 	minimumObjectSize = 8 + hashSize + checksumSize
 )
 
+// probeObjectName is the object that checkReads writes. It sorts after every segment too.
+const probeObjectName = "probe"
+
 // FindArchivedMinimum returns the minimum index, or a higher one if the disk is older than the archive: the
 // first segments are then missing because the store itself has pruned them since.
 func (s *Store) FindArchivedMinimum() (uint64, error) {
@@ -88,9 +91,16 @@ func (a *archiver) writeArchivedCount(ctx context.Context, count uint64) error {
 }
 
 // lowerArchivedCount precedes the upload of segment number, which an earlier store of the node may have pruned under another policy.
-// The disk needs the upload, so a record that cannot be read is replaced by what this store has pruned itself.
+// The disk needs the upload, so a record that alone cannot be read is replaced by what this store has pruned itself. During an outage of
+// all reads it stays: on an old disk it is the only evidence that the missing segments are pruned.
 func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error {
 	recordedCount, err := a.readArchivedCount()
+	if err != nil {
+		if err := a.checkReads(ctx); err != nil {
+			return err
+		}
+		recordedCount, err = a.readArchivedCount() // An outage may have ended since the first read.
+	}
 	if err != nil {
 		if number, _ = a.segments.getSealedRange(); number <= a.segments.retention.get().firstStoredSegment {
 			number = 0
@@ -99,4 +109,17 @@ func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error 
 		return nil
 	}
 	return a.writeArchivedCount(ctx, number)
+}
+
+// checkReads returns an error unless the archive serves an object that it has just stored.
+func (a *archiver) checkReads(ctx context.Context) error {
+	archive := a.segments.files.archive
+	err := archive.Put(ctx, probeObjectName, io.NewSectionReader(bytes.NewReader([]byte{0}), 0, 1))
+	if err == nil {
+		err = archive.Probe(ctx, probeObjectName)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
+	}
+	return nil
 }

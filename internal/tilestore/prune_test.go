@@ -287,6 +287,18 @@ func TestDeniedReadReplacesNoObjectOfAnotherBranch(t *testing.T) {
 	}
 }
 
+func TestOutageOfReadsKeepsTheArchivedMinimumForAnOldDisk(t *testing.T) {
+	log := newReferenceLog(4 * testSegmentSize)
+	options, archive := getArchiveOptions(vfs.NewMem())
+	testutil.RequireNoError(t, createStore(t, options, log).Prune(t.Context(), 3*testSegmentSize))
+	record := slices.Clone(archive.objects[minimumObjectName])
+	options.FS, options.Archive = vfs.NewMem(), denyingArchive{archive, ""}
+	err := createStore(t, options, log).Offload(t.Context(), 0)
+	if isKept := slices.Equal(archive.objects[minimumObjectName], record); !isKept || !errors.Is(err, ErrArchiveUnavailable) {
+		t.Errorf("the record is kept: %v, and the error is %v", isKept, err)
+	}
+}
+
 func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {
 	for minimumIndex, expected := range map[uint64]error{0: nil, testSegmentSize: ErrCorrupt} {
 		options := getTestOptions(vfs.NewMem())

@@ -4,7 +4,7 @@
 
 **Cause.** `lowerArchivedCount` ignored every failed read, so that a bucket without the permission to list could offload. Later offloads start at higher segments, and never lower the record.
 
-**Fix.** If the read fails, the node replaces the record by what it has pruned itself, or by 0. A record that is too low only makes an old disk repair entries that it could have skipped.
+**Fix.** If the read fails, the node replaces the record by what it has pruned itself, or by 0. A record that is too low makes an old disk repair entries that it could have skipped, which [can fail](outage-of-reads-lowered-the-pruning-record.md).
 
 **Rejected.** Failing the offload: one unreadable object would fill the disk. Repeating the check later: a restart forgets it.
 
