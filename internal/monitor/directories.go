@@ -106,3 +106,15 @@ func (s storedStates) findOptionDirectory(defaultDirectory string, hasOption fun
 	}
 	return defaultDirectory
 }
+
+// hasSource reports whether a log of any CA was followed at the source name.
+func (s storedStates) hasSource(name string) bool {
+	for _, stored := range s {
+		for _, log := range stored.Logs {
+			if log != nil && log.Sources[name] != nil {
+				return true
+			}
+		}
+	}
+	return false
+}

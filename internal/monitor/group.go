@@ -3,6 +3,8 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -25,13 +28,19 @@ type Group []*Monitor
 // NewGroup takes LogURL and StartIndex for the first CA of config.Policy, unless the state shows that the same value was used
 // for another CA: an unchanged command line must not pass them on to the successor of a retired CA. Every other CA is followed
 // from its first entry, at the prefix URL in its certificate. If a retired CA's state does not show its LogURL, the first CA
-// gets a new LogURL only once that serves one of its checkpoints.
+// gets a new LogURL only once that serves one of its checkpoints. MirrorURLs may have a mirror that is no longer trusted, if the state
+// shows that it was followed or its URL is empty.
 func NewGroup(first Config) (group Group, _ error) {
 	states, err := readStoredStates(first.StateDirectory)
 	if err != nil {
 		return nil, err
 	}
 	cas := first.Policy.ListCAs()
+	first.MirrorURLs = maps.Clone(first.MirrorURLs)
+	maps.DeleteFunc(first.MirrorURLs, func(id mtc.TrustAnchorID, url string) bool {
+		isTrusted := slices.ContainsFunc(first.Policy.Mirrors(), func(mirror *mtc.Verifier) bool { return mirror.ID() == id })
+		return !isTrusted && (url == "" || states.hasSource(formatMirrorName(id)))
+	})
 	firstDirectory := states.selectDirectory(cas[0].CA().ID, true)
 	urlDirectory := states.findOptionDirectory("", func(s *state) bool { return s.LogURLHash == hashURL(first.LogURL) })
 	if urlDirectory == "" && (!states.hasRetiredCAWithoutOptions(cas) || len(cas[0].CA().PrefixURLs) == 0 || servesCA(first.LogURL, cas[0])) {

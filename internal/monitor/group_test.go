@@ -49,6 +49,22 @@ func TestReserveCAIsFollowedFromItsFirstCheckpoint(t *testing.T) {
 	}
 }
 
+func TestOptionsMayNameAMirrorThatWasReplaced(t *testing.T) {
+	f := newFixture(t)
+	replacedID := testutil.Must(mtc.ParseTrustAnchorID("32473.99"))
+	f.runGroupOnce()
+	f.config.MirrorURLs[replacedID] = f.mirrors[0].URL
+	if _, err := NewGroup(f.config); err == nil {
+		t.Fatal("a mirror that was never trusted is accepted")
+	}
+	stored := testutil.Must(loadState(f.config.StateDirectory, f.config.Policy))
+	stored.getSource(1, formatMirrorName(replacedID))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.config.StateDirectory, stateFileName), testutil.Must(json.Marshal(stored)), 0o644))
+	if _, err := NewGroup(f.config); err != nil {
+		t.Errorf("the options of the last run are rejected: %v", err)
+	}
+}
+
 // runGroupOnce returns the number of reported certificates, and fails the test after a problem.
 func (f *fixture) runGroupOnce() (certificateCount int) {
 	config := f.config

@@ -96,6 +96,8 @@ func New(config Config) (*Monitor, error) {
 	return m, nil
 }
 
+func formatMirrorName(id mtc.TrustAnchorID) string { return "mirror " + id.String() }
+
 func (m *Monitor) addSources() error {
 	httpClient, ca := logclient.NewHTTPClient(2*m.config.Concurrency), m.config.Policy.CA()
 	caHTTPClient := logclient.NewHTTPClient(2 * m.config.Concurrency) // HasReplicas closes only these connections.
@@ -127,7 +129,7 @@ func (m *Monitor) addSources() error {
 			if err != nil {
 				return fmt.Errorf("mirror %v: %w", id, err)
 			}
-			followers = append(followers, m.newFollower("mirror "+id.String(), mirrors[mirrorIndex], m.firstLogNumber+i, client))
+			followers = append(followers, m.newFollower(formatMirrorName(id), mirrors[mirrorIndex], m.firstLogNumber+i, client))
 		}
 		m.sources = append(m.sources, followers)
 	}
