@@ -18,6 +18,9 @@ The routes had one pattern for each log, which `http.ServeMux` cannot remove. Th
 A frozen log cannot reach its floor, because the CA goes on without it. It therefore serves the checkpoint on its disk without one, and an old disk then serves an older checkpoint. That is
 never a wrong one, and the alternative is to serve nothing for good. Unfreezing opens the log again, so it signs only above a new floor.
 
+An independent test (model-labelled) showed that an emptied mirror therefore does not regain a retired CA's log, although its peers have it. It could not serve a checkpoint for those entries without
+signing one, which a frozen mirror must not do. The manual now says so.
+
 ## What CAs shared
 
 | Resource | Before | Now |
