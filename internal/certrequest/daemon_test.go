@@ -303,55 +303,91 @@ func TestCertificateThatWasNotSavedIsNotOrderedAgain(t *testing.T) {
 	}
 }
 
-// Each attempt ends when the client reports a retry, which stands for its timeout.
+// stalledServer is a CA whose orders seem to stay processing. An attempt ends at its third request for the order, which stands for its timeout.
+type stalledServer struct {
+	*requester
+	// finalizedCount orders were finalized, of which the first stalledCount report status.
+	finalizedCount, stalledCount, pollCount atomic.Int64
+	status                                  atomic.Value
+	isRateLimited                           atomic.Bool
+}
+
+const statusUnavailable = "unavailable"
+
+func startStalledServer(t *testing.T) *stalledServer {
+	s := new(stalledServer)
+	counter := countFinalizations(&s.finalizedCount)
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		path, recorder := request.URL.Path, httptest.NewRecorder()
+		counter(recorder, request, next)
+		maps.Copy(writer.Header(), recorder.Header())
+		isOrder := strings.Contains(path, "finalize") || strings.Contains(path, "my-order")
+		switch {
+		case recorder.Code == http.StatusCreated && strings.Contains(path, "order") && s.isRateLimited.Load():
+			writeProblem(writer, http.StatusTooManyRequests, acme.RateLimited, "limit")
+		case !isOrder || recorder.Code != http.StatusOK || s.finalizedCount.Load() == 0 || s.finalizedCount.Load() > s.stalledCount.Load():
+			writer.WriteHeader(recorder.Code)
+			fmt.Fprint(writer, recorder.Body)
+		case s.status.Load() == statusUnavailable || s.pollCount.Add(1) > 2:
+			writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+		default:
+			writer.Header().Set("Retry-After", "0")
+			fmt.Fprintf(writer, `{"status": %q}`, s.status.Load())
+		}
+	})
+	s.requester = newRequester(config)
+	s.isDaemon = true
+	return s
+}
+
+// checkAttempt requires expectedCount finalized orders after an attempt in which the first stalledCount report status.
+func (s *stalledServer) checkAttempt(t *testing.T, status string, stalledCount, expectedCount int64, expectsSuccess bool) {
+	t.Helper()
+	s.status.Store(status)
+	s.stalledCount.Store(stalledCount)
+	s.pollCount.Store(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	s.client.OnRetry = func(err error, _ time.Duration) {
+		if strings.Contains(err.Error(), statusUnavailable) {
+			cancel()
+		}
+	}
+	if _, _, err := s.updateCertificate(ctx); (err == nil) != expectsSuccess || s.finalizedCount.Load() != expectedCount {
+		t.Fatalf("the error is %v after %d finalized orders, expected %d orders and success %t", err, s.finalizedCount.Load(), expectedCount, expectsSuccess)
+	}
+	if expectsSuccess {
+		testutil.Must(tls.LoadX509KeyPair(s.findPath(StandaloneFile), s.findPath(KeyFile)))
+	}
+}
+
 func TestOrderThatIsProcessingAtTheTimeoutIsResumed(t *testing.T) {
-	const unavailable = "unavailable"
-	for laterStatus, expectedCount := range map[string]int64{"processing": 1, "invalid": 2, unavailable: 2} {
-		var orderCount, pollCount atomic.Int64
-		var status atomic.Value // of the first order; empty for its real one
-		counter := countFinalizations(&orderCount)
-		config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-			isFinalization := strings.Contains(request.URL.Path, "finalize")
-			if !isFinalization && !strings.Contains(request.URL.Path, "my-order") || status.Load() == "" {
-				counter(writer, request, next)
-				return
+	const all = 100
+	for name, continueTest := range map[string]func(*testing.T, *stalledServer){
+		"it becomes valid":   func(t *testing.T, s *stalledServer) { s.checkAttempt(t, "", 0, 1, true) },
+		"it becomes invalid": func(t *testing.T, s *stalledServer) { s.checkAttempt(t, "invalid", 1, 2, true) },
+		"another CA works":   func(t *testing.T, s *stalledServer) { s.checkAttempt(t, "processing", 1, 2, true) },
+		"its shard is down": func(t *testing.T, s *stalledServer) {
+			s.checkAttempt(t, statusUnavailable, 1, 1, false)
+			s.checkAttempt(t, statusUnavailable, 1, 2, true)
+		},
+		"the outage is long": func(t *testing.T, s *stalledServer) {
+			for _, expectedCount := range []int64{2, 2, 3, 3} {
+				s.checkAttempt(t, "processing", all, expectedCount, false)
 			}
-			recorder := httptest.NewRecorder()
-			counter(recorder, request, next)
-			maps.Copy(writer.Header(), recorder.Header())
-			writer.Header().Set("Retry-After", "1")
-			switch {
-			case recorder.Code != http.StatusOK || orderCount.Load() != 1:
-				writer.WriteHeader(recorder.Code)
-				fmt.Fprint(writer, recorder.Body)
-			case status.Load() == unavailable || pollCount.Add(1) > 1:
-				writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, unavailable)
-			default:
-				fmt.Fprintf(writer, `{"status": %q}`, status.Load())
-			}
+			s.checkAttempt(t, "", 0, 3, true)
+		},
+		"a further order is rejected": func(t *testing.T, s *stalledServer) {
+			s.isRateLimited.Store(true)
+			s.checkAttempt(t, "processing", all, 1, false)
+			s.checkAttempt(t, "", 0, 1, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startStalledServer(t)
+			s.checkAttempt(t, "processing", all, 1, false)
+			continueTest(t, s)
 		})
-		r := newRequester(config)
-		runAttempt := func(reportedStatus string) error {
-			status.Store(reportedStatus)
-			pollCount.Store(0)
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			r.client.OnRetry = func(err error, _ time.Duration) {
-				if strings.Contains(err.Error(), unavailable) {
-					cancel()
-				}
-			}
-			_, _, err := r.updateCertificate(ctx)
-			return err
-		}
-		if runAttempt("processing") == nil || (runAttempt(laterStatus) == nil) != (laterStatus == "invalid") {
-			t.Fatalf("%s: only an invalid order should have been replaced within the attempt", laterStatus)
-		}
-		testutil.RequireNoError(t, runAttempt(""))
-		if orderCount.Load() != expectedCount {
-			t.Errorf("%s: %d orders were finalized, expected %d", laterStatus, orderCount.Load(), expectedCount)
-		}
-		testutil.Must(tls.LoadX509KeyPair(r.findPath(StandaloneFile), r.findPath(KeyFile)))
 	}
 }
 

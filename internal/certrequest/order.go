@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net"
 	"net/http"
 	"slices"
@@ -30,6 +31,17 @@ type unsavedOrder struct {
 	isResumed bool
 	// discardTime ends the attempts, because the CA or the verifier may never accept this order.
 	discardTime time.Time
+	// resumptionCount counts the attempts that have found this order, or one that it has superseded, processing.
+	resumptionCount uint
+}
+
+// maxReorderInterval is the most attempts between two orders while the last one stays processing. By default they take about 4 hours.
+const maxReorderInterval = 8
+
+// isReorderDue reports whether the current attempt is number 2, 4 or a multiple of maxReorderInterval.
+func (u *unsavedOrder) isReorderDue() bool {
+	number := u.resumptionCount + 1
+	return bits.OnesCount(number) == 1 || number%maxReorderInterval == 0
 }
 
 // isUsable reports whether u, which may be nil, is worth another attempt after loadCertificateKey has returned loadedKey.
@@ -41,13 +53,13 @@ func (u *unsavedOrder) isUsable(loadedKey certificateKey) bool {
 // obtainCertificate saves the certificate of r.unsaved, or else of a new order.
 func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
 	if r.unsaved.isUsable(r.key) && r.unsaved.Status == acme.StatusProcessing {
-		if err := r.resumeFinalization(ctx); err != nil {
+		if err := r.resumeFinalization(ctx, saved); err != nil {
 			return nil, err
 		}
 	}
 	if r.unsaved.isUsable(r.key) {
 		r.key, r.unsaved.isResumed = r.unsaved.key, true
-	} else if err := r.completeOrder(ctx, saved); err != nil {
+	} else if err := r.completeOrder(ctx, saved, r.key); err != nil {
 		return nil, err
 	}
 	order := r.unsaved
@@ -81,7 +93,12 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 
 // resumeFinalization waits until r.unsaved is valid. It discards an order that has failed or that the CA does not report as
 // processing, because another one may succeed, as when only the shard of this one is down.
-func (r *requester) resumeFinalization(ctx context.Context) error {
+func (r *requester) resumeFinalization(ctx context.Context, saved assessment) error {
+	if r.unsaved.resumptionCount++; r.unsaved.isReorderDue() {
+		if isFinished, err := r.supersedeOrder(ctx, saved); isFinished {
+			return err
+		}
+	}
 	order := r.unsaved.Order
 	order.Status, r.client.Retry = "", true
 	err := r.client.ResumeFinalization(ctx, r.account, order)
@@ -98,17 +115,34 @@ func (r *requester) resumeFinalization(ctx context.Context) error {
 	return err
 }
 
+// supersedeOrder places another order if r.unsaved is still processing, because its names may have moved to a CA that works. Unless
+// isFinished, that has failed and r.unsaved should be awaited.
+func (r *requester) supersedeOrder(ctx context.Context, saved assessment) (isFinished bool, err error) {
+	previous, loadedKey := r.unsaved, r.key
+	var current acme.Order
+	if _, err := r.client.Post(ctx, r.account, previous.URL, nil, &current); err != nil || current.Status != acme.StatusProcessing {
+		return false, nil //nolint:nilerr // The wait repeats the request.
+	}
+	r.key = previous.key // The CA may return the same order.
+	err = r.completeOrder(ctx, saved, previous.loadedKey)
+	r.key, r.unsaved.resumptionCount = loadedKey, previous.resumptionCount
+	if r.unsaved != previous || ctx.Err() != nil {
+		return true, err
+	}
+	fmt.Fprintf(r.Output, "Waiting for the earlier order: %v\n", err)
+	return false, nil
+}
+
 func (r *requester) computeDiscardTime() time.Time {
 	return time.Now().Add(max(minRenewalInterval, r.CheckInterval))
 }
 
 // completeOrder creates, validates and finalizes an order. It sets r.unsaved, also if the order is still processing.
-func (r *requester) completeOrder(ctx context.Context, saved assessment) error {
+func (r *requester) completeOrder(ctx context.Context, saved assessment, loadedKey certificateKey) error {
 	if computeRemainingTime(r.earliestRenewal) > 0 {
 		return fmt.Errorf("%s has no usable certificate, but the last order was so recent that the next waits until %s",
 			r.OutputDirectory, r.earliestRenewal.Format(time.RFC3339))
 	}
-	loadedKey := r.key
 	request := acme.OrderRequest{Profile: r.Profile}
 	if !saved.isChanged { // A replacement waits while the shard of the old certificate is down.
 		request.Replaces = saved.replaces

@@ -7,6 +7,9 @@
 **Fix.** It also remembers an order that is `processing`, until that expires, and polls it in the next attempt. It orders again if the order fails, or if a whole attempt never sees it as `processing`.
 Keeping the order in that case too would stop a renewal for the whole outage of its shard, although a new order goes to another one.
 
+**What it caused.** An independent test of this fix (model-labelled) finalized an order while its CA was down, and then moved the names to another CA. The daemon kept polling, although a new order would have succeeded.
+A client cannot tell those two outages apart. So attempts 2, 4 and every eighth now place another order, with the same key. It supersedes the earlier one only once it is `processing` itself, so a rate limit costs no certificate.
+
 **Limit.** The order and a new key are only in memory, so a restart or a run without `--daemon` orders again.
 
 **Test.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`.
