@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -37,6 +39,21 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	}
 	if latentCount == 0 {
 		t.Error("no flipped bit survived the start of the replica and failed the offline check")
+	}
+}
+
+// A shard of 200 GB has about this many tables.
+func TestScrubOfAnOldShardKeepsItsRateAndListsRarely(t *testing.T) {
+	const tableCount, tableBytes = 140_000, 1500 << 10
+	tables := make([]pebble.SSTableInfo, 2*maxPendingTables)
+	var listing tableListing
+	listing.selectTables(tables, 0, 0, 0)
+	if len(listing.pending) != maxPendingTables || listing.expiryTime > minScrubInterval {
+		t.Errorf("the listing has %d tables for %v, expected %d for at most %v", len(listing.pending), listing.expiryTime, maxPendingTables, minScrubInterval)
+	}
+	listing.selectTables(make([]pebble.SSTableInfo, tableCount), 0, 0, 0)
+	if passTime := tableCount * listing.computeDelay(tableBytes); passTime > 30*time.Hour || listing.expiryTime < 4*time.Minute {
+		t.Errorf("a pass takes %v, with a listing every %v; expected at most 30 hours, and at least 4 minutes", passTime, listing.expiryTime)
 	}
 }
 

@@ -107,31 +107,38 @@ func (d *DB) VerifyTable(table pebble.SSTableInfo) error {
 // FindMissingFile returns the name of a file that a start needs and that is missing, or "".
 func (d *DB) FindMissingFile() string {
 	fs := d.Fence.FS
-	tables, _ := ListTables(d.Pebble) // The scrub reports a failure.
+	levels, _ := d.Pebble.SSTables() // The scrub reports a failure.
 	names, err := fs.List(d.Path)
 	if err != nil {
 		return "" // The next write of the log finds a deleted directory.
 	}
 	slices.Sort(names)
-	var required []string
+	isListed := func(name string) bool {
+		_, isFound := slices.BinarySearch(names, name)
+		return isFound
+	}
 	for _, prefix := range []string{"marker.format-version.", "marker.manifest."} {
 		index, _ := slices.BinarySearch(names, prefix)
 		if index == len(names) || !strings.HasPrefix(names[index], prefix) {
 			return fs.PathJoin(d.Path, prefix+"*")
-		} else if manifest := strings.TrimPrefix(path.Ext(names[index]), "."); strings.HasPrefix(manifest, "MANIFEST-") {
-			required = append(required, manifest)
+		} else if manifest := strings.TrimPrefix(path.Ext(names[index]), "."); strings.HasPrefix(manifest, "MANIFEST-") && !isListed(manifest) {
+			return fs.PathJoin(d.Path, manifest)
 		}
 	}
-	laterTables, _ := ListTables(d.Pebble)
-	for _, table := range tables { // A compaction may have replaced a table since the first call.
-		if slices.ContainsFunc(laterTables, func(later pebble.SSTableInfo) bool { return later.FileNum == table.FileNum }) {
-			required = append(required, formatTableName(table))
+	isUnlisted := make(map[pebble.TableNum]bool)
+	for _, tables := range levels {
+		for _, table := range tables {
+			if !isListed(formatTableName(table)) {
+				isUnlisted[table.FileNum] = true
+			}
 		}
 	}
-	for _, name := range required {
-		if _, isListed := slices.BinarySearch(names, name); !isListed {
-			return fs.PathJoin(d.Path, name)
-		}
+	if len(isUnlisted) == 0 {
+		return ""
+	}
+	laterTables, _ := ListTables(d.Pebble) // A compaction may have replaced a table since the first call.
+	if index := slices.IndexFunc(laterTables, func(later pebble.SSTableInfo) bool { return isUnlisted[later.FileNum] }); index >= 0 {
+		return fs.PathJoin(d.Path, formatTableName(laterTables[index]))
 	}
 	return ""
 }
