@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ type Dialer struct {
 	pacer        *pacer // nil unless EnableBatchPeriod was called
 	hosts        hostdial.Dialer
 	callTimes    *methodTimes // nil unless RegisterMetrics was called
+	// transferMethods is nil unless EnforceTimeouts was called.
+	transferMethods []uint16
 }
 
 // NewDialer returns a Dialer whose clients call getTLSConfig for each connection, so that certificates and roots can
@@ -33,6 +36,16 @@ func NewDialer(getTLSConfig func() *tls.Config) *Dialer {
 // for a node whose calls are independent of each other; the messages of the others already carry batches.
 // onChange receives each new period, or 0 for none, and must not block.
 func (d *Dialer) EnableBatchPeriod(onChange func(period time.Duration)) { d.pacer = newPacer(onChange) }
+
+// EnforceTimeouts makes the timeout of a call run even while a large frame arrives, unless its method's ID is in transferMethods.
+// It must precede Dial. It is for a node whose own clients wait for its calls.
+func (d *Dialer) EnforceTimeouts(transferMethods ...uint16) {
+	d.transferMethods = append([]uint16{}, transferMethods...)
+}
+
+func (d *Dialer) waitsForTransfers(method uint16) bool {
+	return d.transferMethods == nil || slices.Contains(d.transferMethods, method)
+}
 
 // FollowBacklog selects the longest batch period while hasBacklog reports true. hasBacklog is called up to twice a second, and
 // must not wait for a call. It requires EnableBatchPeriod.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -120,6 +121,34 @@ func TestRepliesOnASlowLinkOutlastTheirTimeout(t *testing.T) {
 		t.Errorf("error = %v, expected the timeout of a call without a reply", err)
 	}
 	testutil.RequireNoError(t, errors.Join(<-results, <-results))
+}
+
+// The reply takes four times the timeout to arrive.
+func TestEnforcedTimeoutRunsDuringATransfer(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, timeout = 1 << 20, time.Second
+	config := newTLSConfig(t, RoleFrontend)
+	large := &acme.Identifier{Value: strings.Repeat("x", 4*bytesPerSecond)}
+	address := startServer(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+		if request.Value == large.Value[:1] {
+			request = large
+		}
+		reply(request, nil)
+	})
+	dialer := NewDialer(func() *tls.Config { return config })
+	dialer.EnforceTimeouts(echo.ID() + 1)
+	client := dialer.Dial(startProxy(t, address, func(byteCount int) bool {
+		time.Sleep(time.Duration(byteCount) * time.Second / bytesPerSecond)
+		return true
+	}))
+	defer client.Close()
+	testutil.RequireNoError(t, callEcho(client, "connect", testTimeout))
+	if _, err := echo.Call(client, &acme.Identifier{Value: large.Value[:1]}, timeout); err == nil || !strings.Contains(err.Error(), "timed out") {
+		t.Errorf("error = %v, expected a timeout", err)
+	}
+	if !dialer.waitsForTransfers(echo.ID() + 1) {
+		t.Error("a listed method does not wait for transfers")
+	}
 }
 
 func TestSuspendedServerFailsCallsAndKeepsTheConnection(t *testing.T) {

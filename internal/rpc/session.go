@@ -27,7 +27,7 @@ const (
 	failAfterChecks  = 12
 	// A client sends a frame at least every keepaliveInterval, so that the server can close the connections of lost ones.
 	keepaliveInterval = 30 * time.Second
-	// minTransferBytes of one frame make it a transfer, during which the timeouts of calls do not run.
+	// minTransferBytes of one frame make it a transfer, during which the timeouts of calls do not run; see Dialer.EnforceTimeouts.
 	minTransferBytes = 16 << 10
 )
 
@@ -104,7 +104,7 @@ func (s *session) checkProgress() {
 	isTransferring := s.isSameFrame.Swap(true) && s.frameBytes.Load() >= minTransferBytes
 	s.mutex.Lock()
 	for id, call := range s.pending {
-		if isTransferring {
+		if isTransferring && s.dialer.waitsForTransfers(call.method) {
 			call.deadline = call.deadline.Add(now.Sub(s.lastCheck))
 			s.pending[id] = call
 		} else if now.After(call.deadline) {

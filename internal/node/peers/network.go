@@ -14,6 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"heliotrope.example/mtca/internal/api/nodeapi"
+	"heliotrope.example/mtca/internal/api/readerapi"
+	"heliotrope.example/mtca/internal/api/shardapi"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/liveconfig"
 	"heliotrope.example/mtca/internal/node/membership"
@@ -55,6 +59,10 @@ func NewNetwork(live *liveconfig.Store, logger *slog.Logger, onRejection func(ca
 	n.Dialer = rpc.NewDialer(n.Membership.NewTLSConfig)
 	if live.Initial.Role == config.RoleFrontend {
 		n.Dialer.EnableBatchPeriod(socketloop.FollowBatchPeriod)
+		n.Dialer.EnforceTimeouts( // These methods have large replies, and serve operators or work in the background.
+			shardapi.GetRules.ID(), shardapi.StoreRules.ID(), shardapi.ListKeys.ID(), readerapi.ListBlockedKeys.ID(), audit.Find.ID(),
+			nodeapi.GetStatus.ID(), nodeapi.ExchangeTopology.ID(), nodeapi.RelayTopology.ID(),
+		)
 	}
 	return n
 }
