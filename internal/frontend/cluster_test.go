@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -101,6 +102,19 @@ func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first
 // startConfiguredNodes is startNodes, and calls configure with the configuration of each frontend and the shards.
 func startConfiguredNodes(t *testing.T, shardCount int, configure func(*Config, []rpc.Caller), changes ...func(*Settings)) (first, second *testNode) {
 	t.Parallel()
+	return startConnectedNodes(t, shardCount, configure, changes...)
+}
+
+// runInVirtualTime runs test in a synctest bubble with the nodes of startNodes, so that no deadline depends on the machine's load.
+func runInVirtualTime(t *testing.T, shardCount int, test func(t *testing.T, first, second *testNode), changes ...func(*Settings)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // The jobs and timers end.
+		first, second := startConnectedNodes(t, shardCount, func(*Config, []rpc.Caller) {}, changes...)
+		test(t, first, second)
+	})
+}
+
+func startConnectedNodes(t *testing.T, shardCount int, configure func(*Config, []rpc.Caller), changes ...func(*Settings)) (first, second *testNode) {
 	sequencer := newFakeSequencer()
 	nodes, shards, frontends := make([]*testNode, 2), make([]rpc.Caller, shardCount), make([]rpc.Caller, 2)
 	for number := range shards {

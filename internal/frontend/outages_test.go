@@ -434,18 +434,15 @@ func (s stalledCreations) Send(method uint16, request []byte, timeout time.Durat
 	}()
 }
 
-// An admitted order has a deadline in real time, so the stall whose orders must be stored contains no further issuance.
 func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 	const orderCount = 200
-	node := startLoneNode(t, 2, func(*quota.Limits) {})
-	owner := node.registerAccount(generateKey())
-	stallShard := func(prefix string, runDuringStall func()) (storedCount int) {
-		slowShard := stalledCreations{node.shards[1], make(chan struct{})}
+	runInVirtualTime(t, 2, func(t *testing.T, node, _ *testNode) {
+		owner, slowShard := node.registerAccount(generateKey()), stalledCreations{node.shards[1], make(chan struct{})}
 		node.setSecondShard(slowShard)
 		results := make(chan error, orderCount)
 		var requests sync.WaitGroup
 		for index := range orderCount {
-			request := newOrderRequest(node.findName(fmt.Sprint(prefix, index), 1))
+			request := newOrderRequest(node.findName(fmt.Sprint("slow", index), 1))
 			requests.Go(func() { results <- node.postOrder(owner, request) })
 		}
 		select {
@@ -456,22 +453,21 @@ func TestSlowShardRejectsOnlyItsOwnNewOrders(t *testing.T) {
 		case <-time.After(time.Minute):
 			t.Errorf("all %d orders were sent to a shard that completes none", orderCount)
 		}
-		runDuringStall()
+		node.obtain(owner, node.findName("fast", 0))
 		close(slowShard.released)
 		requests.Wait()
 		close(results)
+		storedCount := 0
 		for err := range results {
 			if err == nil {
 				storedCount++
 			}
 		}
-		return storedCount
-	}
-	if stallShard("first", func() {}) == 0 {
-		t.Error("none of the admitted orders was stored after the shard had resumed")
-	}
-	stallShard("second", func() { node.obtain(owner, node.findName("fast", 0)) })
-	node.obtain(owner, node.findName("later", 1))
+		if storedCount == 0 {
+			t.Error("none of the admitted orders was stored after the shard had resumed")
+		}
+		node.obtain(owner, node.findName("later", 1))
+	}, func(settings *Settings) { settings.AccountShardCount = 1 })
 }
 
 func TestShardWithoutAccountsStoresTheRules(t *testing.T) {
