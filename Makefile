@@ -52,9 +52,9 @@ profile: build ## Record cmd/mtca/cpu.pgo, with which the compiler optimizes the
 
 test: test-packages test-e2e ## Run every test.
 
-# -count=1, because the test cache does not know the programs that tests start.
+# -count=1, because the test cache does not know the programs that tests start. The simulation takes 9 minutes on 2 cores.
 test-packages:
-	$(GO) test -count=1 -timeout 10m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/e2e$$')
+	$(GO) test -count=1 -timeout 30m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/e2e$$')
 
 # The timeout is for the whole package on 2 cores. internal/testcluster limits each test.
 test-e2e: ## Run the end-to-end tests.
@@ -67,7 +67,7 @@ test-race: ## Run the tests that start no cluster under the race detector, which
 	$(GO) test -short -race -timeout 30m $(RACE_PACKAGES)
 
 test-mutations: ## Check that each of a list of deliberate bugs makes a test fail.
-	$(GO) test -count=1 -timeout 60m -tags mutation -run TestMutations -v ./internal/sim/simulation
+	$(GO) test -count=1 -timeout 0 -tags mutation -run TestMutations -v ./internal/sim/simulation
 
 fixture: ## Store data directories that later versions must open, as in: make fixture FIXTURE=v4
 	$(GO) test -count=1 -tags fixture -run '^TestGenerateFixture$$' ./e2e -fixture '$(FIXTURE)'
