@@ -129,6 +129,12 @@ func TestSlowArchiveIsSuspendedUntilItIsFast(t *testing.T) {
 	}
 }
 
+// countLostCommands returns the number of acknowledged commands that the leader is missing.
+func (g *testGroup) countLostCommands() int {
+	commands := g.findLeader().list.commands
+	return len(slices.DeleteFunc(slices.Clone(g.acknowledged), func(command string) bool { return slices.Contains(commands, command) }))
+}
+
 // A suspended archive gets the entries only after they are acknowledged, so it is missing the last ones when all disks are lost.
 func TestKnownIssueSlowArchiveIsNoCompleteBackup(t *testing.T) {
 	g := startArchivedGroup(t, 3)
@@ -147,8 +153,8 @@ func TestKnownIssueSlowArchiveIsNoCompleteBackup(t *testing.T) {
 		g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
 	}
 	var violation error
-	if restoredCount := len(g.findLeader().list.commands); restoredCount < len(g.acknowledged) {
-		violation = fmt.Errorf("the restore loses %d acknowledged commands, after the problem %q", len(g.acknowledged)-restoredCount, status.Problem)
+	if lostCount := g.countLostCommands(); lostCount > 0 {
+		violation = fmt.Errorf("the restore loses %d acknowledged commands, after the problem %q", lostCount, status.Problem)
 	}
 	testutil.ExpectFailure(t, violation, `the restore loses (\d+) acknowledged commands, after the problem "the archive is slow: a call took 30\dms, and max_latency is 250ms"`,
 		testutil.Severity{Min: 1, Max: 25})
@@ -160,16 +166,20 @@ func TestSlowArchiveIsMissingOnlyTheCommandsOfTwoAppends(t *testing.T) {
 			const interval = 100 * time.Millisecond
 			g := startArchivedGroup(t, 3)
 			g.archive.WriteLatency = latency
+			generation := g.findLeader().replica.Status().Archive.Generation
 			for range 600 {
 				g.commit(1)
 				g.Run(interval)
+			}
+			if status := g.findLeader().replica.Status().Archive; status.Generation != generation {
+				t.Errorf("the status is %+v, expected the generation %d, whose next entries the log must keep", status, generation)
 			}
 			g.restoreDisks()
 			g.archive.WriteLatency = 0
 			g.overrideOnAdvice("suspended")
 			g.waitUntil(time.Minute, "a replica leads", func() bool { return g.findLeader() != nil })
 			// The leader also measures a read now and then.
-			if lostCount, limit := len(g.acknowledged)-len(g.findLeader().list.commands), int(2*latency/interval)+1; lostCount > limit {
+			if lostCount, limit := g.countLostCommands(), int(2*latency/interval)+1; lostCount > limit {
 				t.Errorf("the restore loses %d acknowledged commands, expected at most %d", lostCount, limit)
 			}
 		})
