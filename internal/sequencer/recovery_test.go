@@ -108,14 +108,17 @@ func TestRecoveryAfterRollbackOfTheGroup(t *testing.T) {
 	}
 
 	waitForHalt(t, cluster, "rollback detected")
-	if _, err := shard.TrySubmit(shard.Orders[700:]); !errors.Is(err, rpc.ErrOverloaded) {
-		t.Fatalf("Submit after a rollback: %v, expected a rejection", err)
+	waitForHaltStart(cluster)
+	cluster.SkipTime(2 * clock.MaxOffset) // The lost history may have logged an earlier order, which therefore fails.
+	for _, orders := range [][]*sequencertest.Order{shard.Orders[700:720], shard.Finalize(5)} {
+		if _, err := shard.TrySubmit(orders); !errors.Is(err, rpc.ErrOverloaded) {
+			t.Fatalf("Submit of %d orders after a rollback: %v, expected a rejection", len(orders), err)
+		}
 	}
 	results := testutil.Must(cluster.NewAdmin().Recover(t.Context(), &sequencerapi.RecoveryRequest{}))
 	if expected := "Log 1 is closed with 720 entries, and batch records up to index 700."; len(results) != 2 || results[0] != expected {
 		t.Fatalf("the results are %q, expected %q and the next log", results, expected)
 	}
-	shard.Finalize(5)
 	shard.Submit(shard.Orders[700:])
 	shard.AwaitCertified(shard.Orders)
 	checkConsecutive(t, shard.Orders[:700], mtc.NewSerial(1, 0))
