@@ -3,27 +3,60 @@
 package simulation
 
 import (
-	"bytes"
+	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestMutationsAreDetected(t *testing.T) {
 	for _, m := range listAllMutations() {
 		t.Run(m.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
-			output, err := command.CombinedOutput()
-			matches := regexp.MustCompile(".*"+m.expected+".*").FindAll(output, -1)
-			if err == nil || len(matches) == 0 {
-				t.Fatalf("%s ended with error %v, expected a failure with %q:\n%s", m.testName, err, m.expected, output[max(len(output)-3000, 0):])
+			failure, output := findExpectedFailure(t, m)
+			if failure == "" {
+				t.Fatalf("%s reported no failure with %q:\n%s", m.testName, m.expected, output[max(len(output)-3000, 0):])
 			}
-			t.Logf("%s failed %d times, first with: %.200s", m.testName, len(matches), bytes.TrimSpace(matches[0]))
+			t.Logf("%s failed with: %.200s", m.testName, strings.TrimSpace(failure))
 		})
+	}
+}
+
+// findExpectedFailure runs the test of m until it reports an error that matches m.expected, and returns that line, or "".
+func findExpectedFailure(t *testing.T, m mutation) (failure, output string) {
+	binary := filepath.Join(t.TempDir(), "mutated.test")
+	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", writeOverlay(t, m), "-o", binary, m.testPackage)
+	if buildOutput, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", m.testPackage, err, buildOutput)
+	}
+	command := exec.CommandContext(t.Context(), binary, "-test.v=test2json", "-test.timeout=30m", "-test.run=^"+m.testName)
+	command.Dir, command.Stderr = m.testPackage, t.Output()
+	converter := exec.CommandContext(t.Context(), "go", "tool", "test2json")
+	converter.Stdin = testutil.Must(command.StdoutPipe())
+	events := jsontext.NewDecoder(testutil.Must(converter.StdoutPipe()))
+	testutil.RequireNoError(t, errors.Join(command.Start(), converter.Start()))
+	defer func() {
+		for _, started := range []*exec.Cmd{command, converter} {
+			_, _ = started.Process.Kill(), started.Wait() // The result is in the events.
+		}
+	}()
+
+	var text strings.Builder
+	for expected := regexp.MustCompile(m.expected); ; {
+		var event struct{ Output, OutputType string }
+		if json.UnmarshalDecode(events, &event) != nil {
+			return "", text.String()
+		}
+		if strings.HasPrefix(event.OutputType, "error") && expected.MatchString(event.Output) {
+			return event.Output, text.String()
+		}
+		text.WriteString(event.Output)
 	}
 }
 
