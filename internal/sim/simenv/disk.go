@@ -99,12 +99,15 @@ func (n *inode) clone() *inode {
 	return cloned
 }
 
-// MountDurableCopy returns a copy of only what has been synchronized.
-func (d *Disk) MountDurableCopy() vfs.FS {
+// CloneDurable returns a copy of only what has been synchronized.
+func (d *Disk) CloneDurable() *Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return (&Disk{root: d.root.cloneDurable()}).mount()
+	return &Disk{root: d.root.cloneDurable()}
 }
+
+// MountDurableCopy mounts the result of CloneDurable.
+func (d *Disk) MountDurableCopy() vfs.FS { return d.CloneDurable().mount() }
 
 func (n *inode) cloneDurable() *inode {
 	if n.children == nil {
@@ -114,6 +117,7 @@ func (n *inode) cloneDurable() *inode {
 	for name, child := range n.durableChildren {
 		cloned.children[name] = child.cloneDurable()
 	}
+	cloned.durableChildren = maps.Clone(cloned.children)
 	return cloned
 }
 

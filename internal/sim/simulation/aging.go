@@ -18,6 +18,9 @@ type agingStep struct {
 // advanceRunningTime repeats itself until the faults stop.
 func (f *faultInjector) advanceRunningTime() {
 	step := agingStep{duration: f.SampleDuration(16 * day)}
+	if f.SampleChance(0.5) { // An early deletion shows only just below the retention.
+		step.duration = shardapi.OrderRetention - f.SampleDuration(day)
+	}
 	for size := range f.audit.seals {
 		step.size = max(step.size, size)
 	}

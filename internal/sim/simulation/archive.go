@@ -141,11 +141,8 @@ func (f *faultInjector) isolateFromArchive(n *node) {
 	f.after(2*maxFaultLength, f.Heal)
 }
 
-func (c *cluster) restoreOldArchive() { c.restoreArchiveBackup(c.archiveBackups) }
-
-// restoreArchiveBackup replaces the store by one of backups, or by an empty one.
-func (c *cluster) restoreArchiveBackup(backups []*walarchive.MemoryStore) {
-	stores := append([]*walarchive.MemoryStore{walarchive.NewMemoryStore()}, backups...)
+func (c *cluster) restoreOldArchive() {
+	stores := append([]*walarchive.MemoryStore{walarchive.NewMemoryStore()}, c.archiveBackups...)
 	c.archive.ReplaceStore(stores[c.Random.IntN(len(stores))])
 }
 

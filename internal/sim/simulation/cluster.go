@@ -110,8 +110,6 @@ type group struct {
 	tableCorruptionTime time.Duration
 	// isRecovering is set from a loss beyond the fault model until the operator is done, and hasLostData from then on too.
 	isRecovering, hasLostData bool
-	// lostArchiveBackupCount is the number of cluster.archiveBackups that precede the group's last loss.
-	lostArchiveBackupCount int
 }
 
 func (g *group) listNames() (names []string) {

@@ -29,6 +29,7 @@ func listFaultKinds() []faultKind {
 		{"kill", func(f *faultInjector, n *node) { f.crash(n, n.Kill) }},
 		{"power loss", func(f *faultInjector, n *node) { f.crash(n, n.CutPower) }},
 		{"power loss everywhere", (*faultInjector).cutAllPower},
+		{"loss of all unsynchronized writes", (*faultInjector).dropUnsynchronizedWrites},
 		{"pause", (*faultInjector).pause},
 		{"partition", (*faultInjector).partition},
 		{"loss of the mirror quorum", (*faultInjector).isolateMirrors},
@@ -150,6 +151,16 @@ func (f *faultInjector) cutAllPower(target *node) {
 	for _, n := range f.listNodes() {
 		if n.group == target.group {
 			f.crash(n, n.CutPower)
+		}
+	}
+}
+
+// dropUnsynchronizedWrites is a power loss that leaves no torn record, which would reveal a missing fsync to the node itself.
+func (f *faultInjector) dropUnsynchronizedWrites(target *node) {
+	for _, n := range f.listNodes() {
+		if n.group == target.group {
+			f.crash(n, n.Kill)
+			n.Disk = n.Disk.CloneDurable()
 		}
 	}
 }

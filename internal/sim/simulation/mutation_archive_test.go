@@ -1,7 +1,7 @@
 package simulation
 
 func listArchiveMutations() []mutation {
-	const raftTests, seeds = "../../raftgroup", "TestArchiveSeeds"
+	const raftTests, seeds, healthSeeds = "../../raftgroup", "TestArchiveSeeds", "TestArchiveHealthSeeds"
 	return []mutation{
 		{
 			"entries applied before they are archived", "raftgroup/release.go", "max(suspendedIndex, a.archivedIndex)",
@@ -38,6 +38,16 @@ func listArchiveMutations() []mutation {
 			raftTests, "TestResumedGroup", "fork",
 		},
 		{"unproven head taken for the group's", "raftgroup/ownhead.go", "return listed.Generation == a.record.Generation && (", "return false && (", raftTests, "TestCopySeeds", "fork at|stale read"},
+		{
+			"suspension beside another writer, seeds", "raftgroup/suspension.go", "return !f.isFenced && f.waitTicks <= 0 &&", "return true ||",
+			raftTests, seeds, "fork at|stale read",
+		},
+		{
+			"suspension not recorded at the sequencers", "shard/suspensions.go", "if !l.replica.IsArchiveSuspended() ||", "if true ||",
+			".", "TestShardNoticesALossDuring", "responds without the account",
+		},
+		{"slow archive awaited", "raftgroup/suspension.go", "h.isSlow = h.excessLatency == maxExcessLatency ||", "h.isSlow = false &&", raftTests, healthSeeds, "for a slow archive"},
+		{"unreadable object kept", "raftgroup/unreadable.go", "f.count >= minUnreadableCount &&", "false &&", raftTests, healthSeeds, "timeout of"},
 		{"generation of an unchecked history", "raftgroup/archiver.go", "if s.isHistoryUnchecked() {", "if false {", raftTests, seeds, "timeout of|but acknowledged"},
 		{
 			"unchecked history supersedes a disk", "raftgroup/unchecked.go", "return r.isUnchecked() && excludesPosition(", "return false && excludesPosition(",
@@ -46,6 +56,10 @@ func listArchiveMutations() []mutation {
 		{
 			"term from an unconfirmed clock", "raftgroup/history.go", "if s.config.Loop.CheckClock() != nil {\n\t\ts.historyClock", "if false {\n\t\ts.historyClock",
 			raftTests, "TestHistoryFollowsOnly", "ahead of the time",
+		},
+		{
+			"term from an unconfirmed clock, seeds", "raftgroup/history.go", "if s.config.Loop.CheckClock() != nil {\n\t\ts.historyClock", "if false {\n\t\ts.historyClock",
+			raftTests, seeds, "timeout of|but acknowledged|fork at",
 		},
 		{"terms outrank an override", "raftgroup/history.go", "return id != 0 &&", "return false &&", raftTests, "TestOverrideOutranks", "timeout of|but acknowledged|fork at"},
 		{"suspended head replayed", "raftgroup/replay.go", "case head.IsSuspended &&", "case false &&", raftTests, seeds, "fork at|stale read"},

@@ -86,6 +86,7 @@ func listMutations() []mutation {
 		{
 			"missing Raft fsync", "raftgroup/wal/writer.go", "return w.file.SyncData()", "return nil", raftTests, "TestGroupKeepsCommandsAcrossPowerLoss", "but acknowledged",
 		},
+		{"missing Raft fsync, seeds", "raftgroup/wal/writer.go", "return w.file.SyncData()", "return nil", ".", "TestSeeds", "I[157] violated|its replicas know only"},
 	}
 }
 
@@ -123,6 +124,7 @@ func listTimeMutations() []mutation {
 		{"stored server error as the answer", "api/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
 		{"null entries forgotten early", "sequencer/state/landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
 		{"batch records deleted early", "sequencer/state/landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", sequencerTests, "TestBatchRecordsOutlastTheirOrders", "have expired 10 days after"},
+		{"batch records deleted early, seeds", "sequencer/state/landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", ".", "TestAgingSeeds", "retention violated"},
 		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
 	}
 }

@@ -90,13 +90,7 @@ func (r *recovery) recoverFromLoss(g *group) {
 		g.hasLostData, g.isRecovering = true, true
 		r.putOrdersAtRisk()
 		if kind.inject(r, g); r.shape.hasArchive {
-			// The groups share the store. One whose archive returns to a lost history needs an override, which only g gets.
-			other := r.shard
-			if g == r.shard {
-				other = r.sequencers
-			}
-			r.restoreArchiveBackup(r.archiveBackups[other.lostArchiveBackupCount:])
-			g.lostArchiveBackupCount = len(r.archiveBackups)
+			r.restoreOldArchive()
 		}
 		r.After(operatorInterval, func() { r.operate(g, &stableCount) })
 	})
@@ -112,7 +106,7 @@ func (r *recovery) recoverFromLoss(g *group) {
 		}
 	}
 
-	isUnchecked := r.isHalted()
+	isUnchecked := g == r.sequencers && r.isHalted() || r.awaitsHaltedSequencer(g)
 	r.injectFaults(func() { r.returnDisks(g, earlierDisks) })
 	if isUnchecked {
 		r.recoverFromReturnedDisk(g)
@@ -188,7 +182,11 @@ func (r *recovery) operate(g *group, stableCount *int) {
 // could not notice, that store may contain the history that it has lost.
 func (r *recovery) overrideArchiveConflict(g *group) (hasOverridden bool) {
 	for _, n := range g.nodes {
-		if p := n.Process(); p != nil && strings.HasSuffix(n.replica.Status().Archive.Problem, raftgroup.OverrideAdvice) {
+		// A leader has the advice in its archive's problem, and a replica that has restarted since in its reason.
+		status := n.replica.Status()
+		isAdvised := strings.HasSuffix(status.Archive.Problem, raftgroup.OverrideAdvice) ||
+			strings.Contains(status.Reason, "cannot be replayed: the local data belongs to another history") && strings.HasSuffix(status.Reason, raftgroup.OverrideAdvice)
+		if p := n.Process(); p != nil && isAdvised {
 			for _, o := range r.orders {
 				o.isAtRisk = o.isAtRisk || g == r.shard
 			}

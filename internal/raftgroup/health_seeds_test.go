@@ -1,0 +1,50 @@
+package raftgroup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// TestArchiveHealthSeeds makes the archive slow, or one of its objects unreadable, beside faults of processes and the network.
+func TestArchiveHealthSeeds(t *testing.T) {
+	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+*archiveSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := startArchiveModel(t, seed)
+			m.runSlowArchive()
+			m.runUnreadableObject()
+		})
+	}
+}
+
+// runSlowArchive requires that commands do not wait for an archive that has been slow for 10 s of commands.
+func (m *archiveModel) runSlowArchive() {
+	const commandCount = 25
+	latency := 300*time.Millisecond + m.SampleDuration(2200*time.Millisecond)
+	m.logFault(fmt.Sprint("slow archive with the latency ", latency), m.members[0])
+	m.archive.WriteLatency = latency
+	m.runFaults(m.injectTransientFault)
+	m.commit(1)
+	for endTime := m.Elapsed() + 10*time.Second; m.Elapsed() < endTime; m.Run(50 * time.Millisecond) {
+		m.commit(1)
+	}
+	startTime := m.Elapsed()
+	if m.commit(commandCount); m.Elapsed()-startTime > commandCount*latency/2 {
+		m.t.Fatalf("%d commands waited %v for a slow archive with the latency %v", commandCount, m.Elapsed()-startTime, latency)
+	}
+	m.archive.WriteLatency = 0
+	m.awaitCompleteArchive()
+	m.checkRepair()
+}
+
+// runUnreadableObject requires that the group can return from an archive that is complete a minute later, without that object.
+func (m *archiveModel) runUnreadableObject() {
+	unreadableName := sampleElement(m, m.archive.Store.ListNames())
+	m.logFault("unreadable object "+unreadableName, m.members[0])
+	m.archive.IsUnreadable = func(name string) bool { return name == unreadableName }
+	m.injectTransientFault(sampleElement(m, m.members))
+	m.Run(time.Minute)
+	m.Network.DelayProbability, m.Network.LossProbability, m.Network.DuplicateProbability = 0, 0, 0
+	m.checkArchiveHasEverything()
+}
