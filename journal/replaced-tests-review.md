@@ -40,3 +40,30 @@ A model-labelled review, by a model that wrote none of them. It read each diff. 
 | Frontend tests that lost access to private fields in the restructuring | As strict. The one that changed most, `TestOutdatedListOfBlockedKeysIsReadFromItsStart`, fails without its rule. |
 | Two mutations name directed tests instead of seeds (fa996552) | No test changed. But the seeds of `make test` no longer show that the simulation finds a missing Raft fsync or an early deletion of batch records; only longer runs do. |
 | A simulated shard may wait for a halted sequencer (c14286bd) | As strict in every other state: the exemption needs the halt and the shard's exact reason, and a halt without a loss still fails. On real processes, such a shard issued again after `recover` on the sequencer and then on the shard. |
+
+## Changes since a9db680f
+
+A model-labelled review, by a model that wrote none of them.
+
+| Change | Result |
+|---|---|
+| A loss restores no archive from before the other group's last loss (537eb48d) | **Was weaker,** and is undone. The product was right to ask the other group for an override. The simulated operator saw that advice only in a leader's status, and now also in a restarted replica's, for this one conflict. With that case forced in 60 seeds, one needed it and all passed. |
+| The operator follows the advice of a halted group that has given way to a disk (824c492f) | Right for an unchecked group, but **was weaker**: any group was excused while the sequencer was halted, also a shard that had its override. Now only the halted sequencer and a shard that waits for it are. |
+| Five archive seeds start with an outage that heals during their faults (928c855f) | As strict. The outage precedes the same faults, and the other 25 seeds of that kind start as before. |
+| "crashed after a signature" is required of 400 seeds instead of 60 | As strict. No check has changed, and both sets run. |
+| `TestRecoveryAfterRollbackOfTheGroup` finalizes its last orders after the recovery (967aac14) | **Was weaker.** No new order met the halt. Five are again rejected during it and certified after it, now from 20 s after its start, because [earlier ones fail by design](fixes/recovery/leaf-in-two-logs.md). |
+| `TestSlowShardRejectsOnlyItsOwnNewOrders` stalls twice (5ebf54c0) | **Slightly weaker:** the orders that waited during the other shard's issuance no longer had to be stored. It is the original again, in virtual time. |
+| `TestEventCountsOnceAndItsLastJobRefundsIt` (ae0c20ea) | Stricter. The one changed expectation was the bug. Four new cases cover what it protected, that no job refunds another's charge, and the old result is still required of earlier commands. |
+| `TestGracePeriodEndsADayAfterTheWindowOnTheLeadersClock` (d97ff7ce) | Stricter: the same six cases with their messages, with the local clock a year ahead and behind, and an unconfirmed clock. |
+| `TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts` was deleted with its mechanism (953903fd) | `TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds` covers the reduction. No congestion of a shard reaches the handshakes' controller any more. The recovery is **weaker, as the design is**: half the window after 3 s and every order on time after 10 s, where no order waited after 3 s. |
+| An independent test's script derived an order's URL from the landmark URL, which has gained a segment | Removing the last segment first is as strict, because only the setup uses it. The manual of a9db680f listed `/landmark-cert/ID`, but told clients to take every URL from responses, and such URLs still work. |
+
+### What the seeds detect
+
+| Deliberate bug | Before | Now |
+|---|---|---|
+| No Raft fsync | A power loss tore the log, so replicas halted as corrupt. | A new fault drops all unsynchronized writes. In 2 of the first 60 seeds a shard then is missing acknowledged finalizations, and 7 more fail on corruption. It stays a wait and no wrong answer, because the shard compares itself with the log. |
+| Batch records deleted early | None of 40 aging seeds | 4 of 40. Half of the steps of running time end within a day of the retention. |
+| A slow archive is awaited, or an unreadable object is kept | Only directed tests | `TestArchiveHealthSeeds` |
+
+**Wrong guess:** the first version of the new fault violated I3 and liveness in 3 of 40 seeds. Its copy of the disk had marked no directory as durable.

@@ -4,5 +4,6 @@
 
 **Cause,** by reading. The test obtained a whole certificate from the other shard before it ended the stall. The admitted orders have deadlines in real time, and a node drops expired calls, as it should.
 
-**Fix.** The test stalls the shard twice, with the same assertions. The first stall ends at the first rejection, and its orders must be stored. The second contains the other shard's issuance.
-It still depends on real time for the first, but no longer on the duration of an issuance.
+**First fix.** The test stalled the shard twice, so that no issuance preceded the orders that must be stored. The first stall still depended on real time.
+
+**Fix.** The original test runs in a `testing/synctest` bubble, with its real shards and frontends (`runInVirtualTime`). It takes 0.1 s instead of 10, and all 64 admitted orders are stored.
