@@ -64,6 +64,6 @@ A model-labelled review, by a model that wrote none of them.
 |---|---|---|
 | No Raft fsync | A power loss tore the log, so replicas halted as corrupt. | A new fault drops all unsynchronized writes. In 2 of the first 60 seeds a shard then is missing acknowledged finalizations, and 7 more fail on corruption. It stays a wait and no wrong answer, because the shard compares itself with the log. |
 | Batch records deleted early | None of 40 aging seeds | 4 of 40. Half of the steps of running time end within a day of the retention. |
-| A slow archive is awaited, or an unreadable object is kept | Only directed tests | `TestArchiveHealthSeeds` |
+| A slow archive is awaited | Only directed tests | `TestSlowArchiveSeeds` |
 
 **Wrong guess:** the first version of the new fault violated I3 and liveness in 3 of 40 seeds. Its copy of the disk had marked no directory as durable.

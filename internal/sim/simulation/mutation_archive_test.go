@@ -1,7 +1,7 @@
 package simulation
 
 func listArchiveMutations() []mutation {
-	const raftTests, seeds, healthSeeds = "../../raftgroup", "TestArchiveSeeds", "TestArchiveHealthSeeds"
+	const raftTests, seeds = "../../raftgroup", "TestArchiveSeeds"
 	return []mutation{
 		{
 			"entries applied before they are archived", "raftgroup/release.go", "max(suspendedIndex, a.archivedIndex)",
@@ -46,8 +46,8 @@ func listArchiveMutations() []mutation {
 			"suspension not recorded at the sequencers", "shard/suspensions.go", "if !l.replica.IsArchiveSuspended() ||", "if true ||",
 			".", "TestShardNoticesALossDuring", "responds without the account",
 		},
-		{"slow archive awaited", "raftgroup/suspension.go", "h.isSlow = h.excessLatency == maxExcessLatency ||", "h.isSlow = false &&", raftTests, healthSeeds, "for a slow archive"},
-		{"unreadable object kept", "raftgroup/unreadable.go", "f.count >= minUnreadableCount &&", "false &&", raftTests, healthSeeds, "timeout of"},
+		{"slow archive awaited", "raftgroup/suspension.go", "h.isSlow = h.excessLatency == maxExcessLatency ||", "h.isSlow = false &&", raftTests, "TestSlowArchiveSeeds", "for a slow archive"},
+		{"unreadable object kept", "raftgroup/unreadable.go", "f.count >= minUnreadableCount &&", "false &&", raftTests, "TestUnreadableSeeds", "timeout of"},
 		{"generation of an unchecked history", "raftgroup/archiver.go", "if s.isHistoryUnchecked() {", "if false {", raftTests, seeds, "timeout of|but acknowledged"},
 		{
 			"unchecked history supersedes a disk", "raftgroup/unchecked.go", "return r.isUnchecked() && excludesPosition(", "return false && excludesPosition(",
