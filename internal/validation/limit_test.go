@@ -95,3 +95,39 @@ func TestOnlyAnOverloadOfTheResolverRejectsOrders(t *testing.T) {
 		})
 	}
 }
+
+func TestLongerPathToTheResolverRejectsNoOrder(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{350 * time.Millisecond, 700 * time.Millisecond} {
+		simulate(t, func(t *testing.T) {
+			n := &simulatedNetwork{pipelineDepth: unlimitedDepth}
+			v := n.start(t, Config{RequireDNSSEC: true})
+			time.Sleep(time.Until(n.origin))
+			time.AfterFunc(2*time.Second, func() { n.addedDelay.Store(int64(delay)) })
+			var running sync.WaitGroup
+			if counts := v.offerOrders(&running, 700, 12*time.Second); counts.rejected.Load() > 0 {
+				t.Errorf("%s more: %d orders are rejected, expected 0", delay, counts.rejected.Load())
+			}
+			running.Wait()
+		})
+	}
+}
+
+func TestLimitEndsAlthoughThePathStaysLonger(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{170 * time.Millisecond, 350 * time.Millisecond} {
+		simulate(t, func(t *testing.T) {
+			n := &simulatedNetwork{pipelineDepth: unlimitedDepth, serviceTime: time.Millisecond}
+			v := n.start(t, Config{RequireDNSSEC: true})
+			time.Sleep(time.Until(n.origin))
+			var running sync.WaitGroup
+			overloaded := v.offerOrders(&running, 800, 6*time.Second)
+			n.addedDelay.Store(int64(delay))
+			v.offerOrders(&running, 200, 40*time.Second)
+			if later := v.offerOrders(&running, 200, 5*time.Second); overloaded.rejected.Load() == 0 || later.rejected.Load() > 0 {
+				t.Errorf("%s more: %d orders are rejected in the overload and %d later, expected some and 0", delay, overloaded.rejected.Load(), later.rejected.Load())
+			}
+			running.Wait()
+		})
+	}
+}

@@ -73,6 +73,8 @@ type simulatedNetwork struct {
 	pipelineDepth int
 	// resolverDelay adds to all responses of the resolver.
 	resolverDelay time.Duration
+	// addedDelay is a further resolverDelay, in nanoseconds, that may change.
+	addedDelay atomic.Int64
 	// serviceTime, if set, is the time that the resolver needs for each query, one after the other. It drops those that would wait over 3 s.
 	serviceTime time.Duration
 	queueMutex  sync.Mutex
@@ -239,7 +241,7 @@ func (n *simulatedNetwork) respondToQuery(packed []byte, isTCP bool) []byte {
 		}
 		time.Sleep(n.dnsDelay)
 	}
-	time.Sleep(n.resolverDelay)
+	time.Sleep(n.resolverDelay + time.Duration(n.addedDelay.Load()))
 	if isRecursion(question) {
 		time.Sleep(roundTripTime)
 	}

@@ -17,6 +17,10 @@ const (
 	// It ends after overloadDuration in which it was never reached.
 	overloadDuration        = 2 * time.Second
 	minStartCount, minLimit = 512, 64
+	// A longer path raises the lookups in progress once, within settlingDuration. In an overload they then grow by minBacklogGrowth.
+	settlingDuration, minBacklogGrowth = 750 * time.Millisecond, 1.5
+	// A delay that lasts for baselineDuration without a backlog is no queue of this client, and becomes the baseline.
+	baselineDuration = 5 * time.Second
 )
 
 // lookupLimit is the number of lookups in progress from which the resolvers can take no new work. Lookups themselves never wait
@@ -48,36 +52,75 @@ func (c *Client) AdmitWork() bool {
 	return false
 }
 
+// limitController contains the state of adjustLimit.
+type limitController struct {
+	maxCount int64 // 0 means no limit
+	// delayDuration is the time for which the delay has been high without a limit, or at minLimit. idleDuration is that without a need for the limit.
+	delayDuration, idleDuration time.Duration
+	settledCount                int64 // the lookups in progress after settlingDuration
+}
+
+// limitSample describes one interval of minProbeInterval.
+type limitSample struct {
+	delay                time.Duration
+	pendingCount         int64
+	hasAnswer, isReached bool
+}
+
 // adjustLimit moves the limit towards the one at which queries wait for targetQueueDelay, until Close.
 func (c *Client) adjustLimit() {
-	var duration time.Duration // of an overload without a limit, or of a limit that is not reached
+	var controller limitController
 	for l := &c.limit; timeutil.Sleep(c.ctx, minProbeInterval) == nil; {
-		delay, hasAnswer, isReached := c.getQueueDelay(), l.hasAnswer.Swap(false), l.isReached.Swap(false)
-		pendingCount, maxCount := l.pendingCount.Load(), l.maxCount.Load()
-		isChangeDue := !isReached && delay <= targetQueueDelay
-		if maxCount == 0 {
-			isChangeDue = delay >= 2*targetQueueDelay && hasAnswer && pendingCount >= minStartCount
+		sample := limitSample{c.getQueueDelay(), l.pendingCount.Load(), l.hasAnswer.Swap(false), l.isReached.Swap(false)}
+		if controller.maxCount == 0 {
+			controller.detectOverload(sample)
+		} else {
+			controller.updateLimit(sample)
 		}
-		if duration += minProbeInterval; !isChangeDue {
-			duration = 0
-		}
-		ratio := min(max(float64(targetQueueDelay)/float64(delay+1), 1.0/maxReduction), maxGrowth)
-		switch {
-		case duration >= overloadDuration && maxCount == 0:
-			maxCount, duration = pendingCount/maxReduction, 0
-		case duration >= overloadDuration:
-			maxCount, duration = 0, 0
-		case maxCount > 0 && (ratio > 1 && isReached || ratio < 1 && pendingCount <= 2*maxCount): // A larger backlog is still draining.
-			maxCount = max(int64(float64(maxCount)*math.Pow(ratio, minProbeInterval.Seconds())), minLimit)
-		}
-		l.maxCount.Store(maxCount)
+		l.maxCount.Store(controller.maxCount)
 		l.admittedCount.Store(0)
-		if maxCount > 0 || duration > 0 {
-			for _, m := range c.monitors {
+		for _, m := range c.monitors {
+			if controller.delayDuration >= baselineDuration {
+				m.resetMinLatency()
+			}
+			if controller.maxCount > 0 || controller.delayDuration > 0 {
 				m.requestProbe()
 			}
 		}
+		controller.delayDuration %= baselineDuration
 	}
+}
+
+func (c *limitController) detectOverload(sample limitSample) {
+	c.delayDuration = extendDuration(c.delayDuration, sample.delay >= 2*targetQueueDelay && sample.hasAnswer && sample.pendingCount >= minStartCount)
+	if c.delayDuration == settlingDuration {
+		c.settledCount = sample.pendingCount
+	}
+	if c.delayDuration >= overloadDuration && float64(sample.pendingCount) >= minBacklogGrowth*float64(c.settledCount) {
+		*c = limitController{maxCount: sample.pendingCount / maxReduction}
+	}
+}
+
+func (c *limitController) updateLimit(sample limitSample) {
+	ratio := min(max(float64(targetQueueDelay)/float64(sample.delay+1), 1.0/maxReduction), maxGrowth)
+	isDraining := sample.pendingCount > 2*c.maxCount
+	if ratio > 1 && sample.isReached || ratio < 1 && !isDraining {
+		c.maxCount = max(int64(float64(c.maxCount)*math.Pow(ratio, minProbeInterval.Seconds())), minLimit)
+	}
+	if isAtMinimum := ratio < 1 && c.maxCount == minLimit; !isAtMinimum || sample.hasAnswer && sample.pendingCount < minStartCount {
+		c.delayDuration = extendDuration(c.delayDuration, isAtMinimum)
+	}
+	if c.idleDuration = extendDuration(c.idleDuration, !sample.isReached && ratio >= 1); c.idleDuration >= overloadDuration {
+		*c = limitController{}
+	}
+}
+
+// extendDuration returns how long a condition has been true, after one more interval.
+func extendDuration(duration time.Duration, isTrue bool) time.Duration {
+	if !isTrue {
+		return 0
+	}
+	return duration + minProbeInterval
 }
 
 // getQueueDelay returns the time that a query waits at the least loaded usable resolver. No subscriber can influence it, except by a real overload.

@@ -54,7 +54,7 @@ type health struct {
 	state State
 	// latency is that of the latest query that needs no recursion, and so depends on no subscriber. It is at most about probeTimeout.
 	latency time.Duration
-	// minLatency is the lowest latency so far, or 0 before the first probe.
+	// minLatency is the lowest latency since resetMinLatency, or 0 before the first probe.
 	minLatency time.Duration
 	// hasRootAnswer is set once the resolver has answered for the root zone, and hasRecursed once it has for a random name.
 	hasRootAnswer, hasRecursed bool
@@ -206,6 +206,12 @@ func (m *monitor) recordLatency(latency time.Duration) {
 	if m.minLatency == 0 || latency < m.minLatency {
 		m.minLatency = max(latency, 1)
 	}
+}
+
+func (m *monitor) resetMinLatency() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.minLatency = m.latency
 }
 
 func (m *monitor) recordRootResult(root *Lookup) {
