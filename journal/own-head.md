@@ -22,9 +22,9 @@ that failed or delayed GETs, showed three results of a leader change in such an 
 The last option reverses the burden of proof. A head is the group's only if it starts at most one entry after what some replica knows to be archived, and otherwise the leader waits without a timeout.
 
 ## Design
-- `hardState.OwnHead` has the name, the last entry and the tag. Each envelope carries it, and the next write of entries stores it. An idle replica stores it after 0.5 s.
+- `hardState.OwnHead` has the name, the last entry, the tag and the key ID. Each envelope carries it, and the next write of entries stores it. An idle replica stores it after 0.5 s.
   Both are optional fields, which earlier programs ignore.
-- A leader that lists that head appends to it without a read.
+- If the read of that head fails, hangs for 1 s or shows corruption, the leader appends to it anyway, and starts a repair.
 - One unknown object may follow, because a leader can die during an append. If its reads fail for 1.5 s, the leader starts a generation instead of a suspension, because only a write fences a copy.
   That generation needs no read of the log, so it becomes complete during the outage.
 - If the manifest is unreadable too, the suspension would last as long as the outage. After 8 s of that, the leader uploads a snapshot without any read. It cannot compare that snapshot with the previous one, so it checks by
@@ -42,9 +42,19 @@ The last option reverses the burden of proof. A head is the group's only if it s
 
 Reading the change again showed a regression: a store that returned after 1.5 to 1.8 s lost its generation, because the outage counted against the first read. `TestRestartOfTheStoreKeepsTheGeneration` shows it.
 
+## Skipping the read was wrong
+The first version did not read a known head at all. An independent test of the fix (model-labelled) found two regressions, each of which lost accounts at a later loss of the disks:
+
+1. A leader with a wrong key appended objects under that key, and reported `complete`. The read had been its only check of the key.
+2. A head that was really corrupt stayed until the scrub reached it, and the archive counted as complete meanwhile.
+
+The leader now reads first, compares the key ID, and reports a head that it could not read until a snapshot has replaced it. Those repairs first counted towards the doubling of the wait for other repairs, which
+failed a seed of `TestUnreadableSeeds`. `TestLeaderWithAnotherKeyChangesNothing` and `TestKnownHeadIsReplacedBeforeTheArchiveIsComplete` show both bugs.
+
 ## Cost
 - About 60 bytes for each envelope, and about 120 for each write of the log. One more fsync when a group becomes idle.
 - A shard's leader sends a deferred release notice when it starts the next append before the next entry. Without that, the followers were two objects behind after pipelined appends.
+- If appends take 10 ms or more, the leader stores the head in that case too, with one more fsync. Before that, 1 of 6 restarts of a whole group under load, in a read outage of MinIO, had to wait for the reads.
 - A group waits until reads work, instead of 15 s, if its replicas are two or more appends behind. That takes a read outage together with a power loss of all replicas under load, or with a leader that is cut off from its
   followers but not from the store. `recover` ends the wait.
 

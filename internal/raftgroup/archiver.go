@@ -62,6 +62,10 @@ type archiver struct {
 	// unreadableHead, unless it is nil, counts as corrupt if the next listing returns it. isDiagnosing is set during diagnoseHead.
 	unreadableHead *walarchive.Head
 	isDiagnosing   bool
+	// needsHeadRepair means that the leader has continued from a head that it could not read, and has not proposed its repair yet.
+	needsHeadRepair bool
+	// appendLatency is the duration of the last successful append.
+	appendLatency time.Duration
 	// requiredIndex must be committed before the phase proceeds.
 	requiredIndex uint64
 	// generation is that of the next append, which starts at nextIndex.
@@ -184,7 +188,7 @@ func (a *archiver) advance() {
 	if s.hardState.Override > s.applied.Override {
 		a.proposeOverride()
 	}
-	a.replaceHeadInsteadOfSuspending()
+	a.giveUpHeadRead()
 	a.suspendIfNeeded()
 	if a.phase == phaseDeferring && !a.isCalling && !s.isHistoryUnchecked() {
 		a.phase = phaseLocating
@@ -218,6 +222,7 @@ func (a *archiver) advance() {
 		a.yieldToArchive(a.head)
 	}
 	if a.ctx.Err() == nil {
+		a.startHeadRepair()
 		a.advanceSnapshots()
 		a.releaseEntries()
 	}
@@ -259,13 +264,13 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 	phase, requiredIndex, callNumber := a.phase, a.requiredIndex, a.callCount
 	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
 		if callNumber != a.callCount {
-			return // See replaceHeadInsteadOfSuspending.
+			return // See giveUpHeadRead.
 		}
 		a.isCalling, a.isAppending = false, false
 		if phase == phaseAppending {
 			s.writerFence.observeError(err)
 		} else if phase == phaseReading || err != nil {
-			a.readFailures.record(err, s.config.Loop.Monotonic(), a.listedHead.Generation == a.record.Generation)
+			a.readFailures.record(err, s.config.Loop.Monotonic(), a.listedHead.Generation == a.record.Generation && !a.hasOtherKey())
 		}
 		if phase == phaseReading && isReadError(err) {
 			a.diagnoseHead(err)
@@ -318,20 +323,17 @@ func (a *archiver) recordArchiveError(err error) {
 	health.lastError, health.cause = err, err.Error()
 }
 
-// listHead also ends the reading phase if the replicas know the head, or if the leader has given it up.
+// listHead also ends the reading phase if the leader has given up reading that head.
 func (a *archiver) listHead() {
-	s := a.session
 	var listed walarchive.Head
 	a.callArchive(func(ctx context.Context) (err error) {
 		listed, err = a.archive.ListHead(ctx)
 		return err
 	}, func() {
 		a.fenceUnlessOwn(listed)
-		own, unreadable := s.getOwnHead(), a.unreadableHead
+		unreadable := a.unreadableHead
 		a.phase, a.listedHead, a.unreadableHead = phaseReading, listed, nil
-		if own.Generation != 0 && own.HasSameName(listed) && own.Incarnation == listed.Incarnation {
-			a.startConfirmation(own, a.callPauseCount)
-		} else if unreadable != nil && *unreadable == listed {
+		if unreadable != nil && *unreadable == listed {
 			listed.Generation, listed.IsCorrupt = max(listed.Generation, 1), true // An empty log needs the manifest; see Archive.ReadHead.
 			a.startConfirmation(listed, a.callPauseCount)
 		}
@@ -357,6 +359,10 @@ func (a *archiver) readHead() {
 // startConfirmation takes the head, and writerFence.pauseCount at the start of its listing.
 func (a *archiver) startConfirmation(head walarchive.Head, listPauseCount int) {
 	s := a.session
+	if head.IsCorrupt && a.isKnownHead(a.listedHead) { // Objects are immutable, so a failed read need not stop the appends.
+		head, a.needsHeadRepair = s.getOwnHead(), true
+		s.archiveHealth.cause = "the last object of the archive was corrupt or unreadable"
+	}
 	s.archiveHealth.isReachable = true
 	s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
 	if a.proposeEmptyEntry() {
@@ -438,7 +444,7 @@ func (a *archiver) startGeneration(cause string, keepsPrevious bool) {
 	}
 	s.config.Logger.Warn("starting a new generation of the archive", "cause", cause, "generation", a.record.Generation)
 	s.archiveHealth.cause, a.generationCause = cause, cmp.Or(a.generationCause, cause)
-	a.unfinishedGeneration = a.record.Generation
+	a.unfinishedGeneration, a.needsHeadRepair = a.record.Generation, false
 	a.phase, a.generation, a.nextIndex, a.requiredIndex = phaseAppending, a.record.Generation, s.tail.last.Index, s.tail.last.Index
 }
 
@@ -487,6 +493,9 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 	}
 	head, generation := a.head, a.generation
 	a.isAppending = true
+	if a.appendLatency >= minSlowAppendLatency && s.hardState.OwnHead != s.writes.storedOwnHead {
+		s.writes.storeHardState(nil) // After a power loss, the next leader tolerates only one unknown object.
+	}
 	a.callArchive(func(ctx context.Context) (err error) {
 		head, err = a.archive.Append(ctx, head, generation, batch)
 		return err
@@ -494,7 +503,8 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - a.callStartTime).Seconds())
 		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
 		s.recordOwnHead(head)
-		s.archiveHealth.recordLatency(a.getCallLatency(), s.config.Limits.MaxArchiveLatency, true)
+		a.appendLatency = a.getCallLatency()
+		s.archiveHealth.recordLatency(a.appendLatency, s.config.Limits.MaxArchiveLatency, true)
 		if last.Index == commitIndex {
 			a.confirmHead()
 		} else {
@@ -560,7 +570,7 @@ func (a *archiver) getStatus() ArchiveStatus {
 		status.Problem = health.describeLatency(s.config.Limits.MaxArchiveLatency)
 	case a.failedScrubCount >= maxFailedScrubCount && a.record.IsActive:
 		status.Problem = "the archive cannot be verified: " + health.cause
-	case s.applied.Archive.RepairIndex != 0 && a.record.IsActive:
+	case (s.applied.Archive.RepairIndex != 0 || a.needsHeadRepair || s.applied.Position.Index < a.repairEntryIndex) && a.record.IsActive:
 		status.Problem = strings.TrimSuffix("the leader is replacing an unreadable object: "+health.cause, ": ")
 	case s.applied.Archive.IsActive && a.record.IsActive && !a.head.IsSuspended:
 		status.IsComplete = true

@@ -214,7 +214,8 @@ func (a *archiver) uploadSnapshot() {
 		})
 	}, false, func() {
 		s.replica.metrics.archiveSnapshots.Inc()
-		if a.snapshots.isUnreadable || s.applied.Archive.RepairIndex != 0 {
+		if a.readFailures.isReplacing {
+			a.readFailures.isReplacing = false
 			a.readFailures.replacementCount++
 			a.readFailures.replacementTime = s.config.Loop.Monotonic()
 		}

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"cmp"
+	"time"
 
 	"heliotrope.example/mtca/internal/raftgroup/wal"
 	"heliotrope.example/mtca/internal/walarchive"
@@ -14,11 +15,14 @@ import (
 // ownHeadStoreTicks is the longest wait of a changed hardState.OwnHead for a write of entries, with which it needs no fsync.
 const ownHeadStoreTicks = 5
 
+// Appends that take minSlowAppendLatency overlap with most writes of entries, and an fsync costs little beside them.
+const minSlowAppendLatency = 10 * time.Millisecond
+
 // recordOwnHead takes an intact head whose last entry is in the log.
 func (s *session) recordOwnHead(head walarchive.Head) {
 	s.hardState.OwnHead = wal.OwnHead{
 		Incarnation: head.Incarnation, Generation: head.Generation, FirstIndex: head.FirstIndex, Last: wal.Position{Term: head.Last.Term, Index: head.Last.Index},
-		Checksum: head.Last.Checksum, IsSuspended: head.IsSuspended, Tag: head.Tag,
+		Checksum: head.Last.Checksum, IsSuspended: head.IsSuspended, Tag: head.Tag, KeyID: s.config.Archive.GetKeyID(),
 	}
 }
 
@@ -29,6 +33,18 @@ func (s *session) getOwnHead() walarchive.Head {
 		Incarnation: own.Incarnation, Generation: own.Generation, FirstIndex: own.FirstIndex,
 		Last: wal.EntryID{Term: own.Last.Term, Index: own.Last.Index, Checksum: own.Checksum}, IsSuspended: own.IsSuspended, Tag: own.Tag,
 	}
+}
+
+// hasOtherKey reports whether the group writes its generation with another key than this replica's.
+func (a *archiver) hasOtherKey() bool {
+	own := &a.session.hardState.OwnHead
+	return own.Generation != 0 && own.Generation == a.record.Generation && own.KeyID != a.session.config.Archive.GetKeyID()
+}
+
+// isKnownHead reports whether hardState.OwnHead can stand in for a read of listed.
+func (a *archiver) isKnownHead(listed walarchive.Head) bool {
+	own := a.session.getOwnHead()
+	return own.Generation != 0 && own.HasSameName(listed) && own.Incarnation == listed.Incarnation && a.session.hardState.OwnHead.KeyID == a.session.config.Archive.GetKeyID()
 }
 
 // adoptOwnHead takes a peer's hardState.OwnHead if it is the later one of the log's generation.

@@ -356,3 +356,57 @@ func TestRestartOfTheStoreKeepsTheGeneration(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderWithAnotherKeyChangesNothing(t *testing.T) {
+	for name, substring := range map[string]string{"readable": "no object", "unreadable log": "/log/", "unreadable": "/"} {
+		t.Run(name, func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.commit(5)
+			g.Run(time.Second)
+			expected := g.archive.Store.ListNames()
+			g.failReads(substring)
+			g.archive.Key[0] ^= 1
+			g.restoreDisks(g.cloneDisks()...)
+			if g.commitEverySecond(30); !slices.Equal(g.archive.Store.ListNames(), expected) {
+				t.Errorf("the store has the objects %q, expected %q", g.archive.Store.ListNames(), expected)
+			}
+		})
+	}
+}
+
+func TestKnownHeadIsReplacedBeforeTheArchiveIsComplete(t *testing.T) {
+	for name, injectFault := range map[string]func(*testGroup){
+		"corrupt":    func(g *testGroup) { g.corruptObject("/log/", 0) },
+		"unreadable": func(g *testGroup) { g.failReads(g.listObjectNames("/log/")[0]) },
+		"hanging":    (*testGroup).hangHeadReads,
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.commit(5)
+			g.Run(time.Second)
+			headName := g.listObjectNames("/log/")[0]
+			injectFault(g)
+			g.restoreDisks(g.cloneDisks()...)
+			if g.awaitCompleteArchive(); len(g.listObjectNames(headName)) > 0 {
+				t.Errorf("the archive is complete with %s", headName)
+			}
+			g.checkArchiveHasEverything()
+		})
+	}
+}
+
+func TestGroupServesAfterAPowerLossBetweenSlowAppends(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	g.archive.WriteLatency = 20 * time.Millisecond
+	g.commit(1)
+	objectCount := len(g.listObjectNames("/log/"))
+	for index := range 2 {
+		g.propose(g.findLeader(), fmt.Sprint("pipelined ", index))
+		g.Run(10 * time.Millisecond)
+	}
+	g.waitUntil(time.Second, "both appends arrive", func() bool { return len(g.listObjectNames("/log/")) == objectCount+2 })
+	g.Run(10 * time.Millisecond)
+	g.restoreDisks(g.cloneDisks()...)
+	g.commit(1)
+}

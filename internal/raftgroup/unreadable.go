@@ -34,6 +34,8 @@ type readFailures struct {
 	// The last of them ended at replacementTime.
 	replacementCount int
 	replacementTime  time.Duration
+	// isReplacing means that the next snapshot is such a replacement. The repair of a head is none, because it has not waited.
+	isReplacing bool
 
 	name      string
 	count     int
@@ -115,17 +117,32 @@ func (a *archiver) recordPredecessor(predecessor walarchive.Head) {
 	}
 }
 
-// replaceHeadInsteadOfSuspending gives up the group's own head shortly before its failing reads would suspend the archive. The
-// new generation becomes complete without that object, and it fences a copy of the group, which a suspension does not.
-func (a *archiver) replaceHeadInsteadOfSuspending() {
+// giveUpHeadRead ends the failing reads of the group's own head: at once if the replicas know it, and otherwise shortly before they
+// would suspend the archive. The generation that then follows needs no old object, and it fences a copy, which a suspension does not.
+func (a *archiver) giveUpHeadRead() {
 	health, listed := &a.session.archiveHealth, a.listedHead
 	isReadFailing := a.phase == phaseReading && a.isCalling && (a.callTicks >= minHangingReadTicks || isReadError(health.lastError)) ||
 		a.phase == phaseLocating && !a.isCalling && isReadError(health.lastError)
-	if isReadFailing && a.record.IsActive && health.failedTicks >= headReadTicks && a.unreadableHead == nil &&
-		listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
+	if !isReadFailing || a.unreadableHead != nil || a.hasOtherKey() {
+		return
+	}
+	if a.isKnownHead(listed) || a.record.IsActive && health.failedTicks >= headReadTicks && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
 		a.callCount++ // Abandons a read in progress.
 		a.phase, a.unreadableHead, a.isCalling, a.waitTicks = phaseLocating, &listed, false, 0
 	}
+}
+
+// startHeadRepair waits for the applied state of this term, whose repair may have a wider scope.
+func (a *archiver) startHeadRepair() {
+	s := a.session
+	if !a.needsHeadRepair || a.phase != phaseAppending || s.applied.Position.Index < max(a.firstIndex, a.repairEntryIndex) {
+		return
+	}
+	scope := wal.RepairLog
+	if s.applied.Archive.RepairsParts {
+		scope = wal.RepairParts
+	}
+	a.needsHeadRepair = !a.proposeRepair(scope)
 }
 
 // A repair replaces an object that the store does not return intact. No number of failed reads proves that the object is lost, so the
@@ -140,6 +157,7 @@ func (a *archiver) handleUnreadableObject(err *walarchive.UnreadableError) {
 		return
 	}
 	a.session.config.Logger.Warn("replacing an unreadable object of the archive", "error", err)
+	a.readFailures.isReplacing = true
 	switch u := &a.snapshots; {
 	case !u.isLocated: // The next leader fails to locate the snapshot too, so this needs no entry.
 		*u = snapshotUploader{isLocated: true, isUnreadable: true, corruption: u.corruption}

@@ -75,6 +75,9 @@ func New(options Options) (*Archive, error) {
 	}, nil
 }
 
+// GetKeyID returns the value by which an object names its key and CA.
+func (a *Archive) GetKeyID() [keyIDSize]byte { return [keyIDSize]byte(a.cipher.keyID) }
+
 // readObject returns the plaintext of an object that must exist, so that its absence is ErrCorrupt and ErrNotFound.
 func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTag, error) {
 	data, err := a.store.Get(ctx, name)

@@ -47,6 +47,8 @@ type OwnHead struct {
 	Tag                                 [16]byte
 	// IsOvertaken means that a leader has listed a later object, which neither it nor an earlier leader has written.
 	IsOvertaken bool
+	// KeyID is that of the writer's walarchive.Archive.
+	KeyID [8]byte
 }
 
 // GenerationStart is the payload of an EntryGeneration.

@@ -224,8 +224,8 @@ func (z *Membership) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OwnHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.FirstIndex)
@@ -237,6 +237,7 @@ func (z *OwnHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsSuspended)
 	o = msgp.AppendBytes(o, (z.Tag)[:])
 	o = msgp.AppendBool(o, z.IsOvertaken)
+	o = msgp.AppendBytes(o, (z.KeyID)[:])
 	return
 }
 
@@ -339,6 +340,14 @@ func (z *OwnHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.KeyID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "KeyID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -353,7 +362,7 @@ func (z *OwnHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OwnHead) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.ArrayHeaderSize + (8 * (msgp.ByteSize))
 	return
 }
 

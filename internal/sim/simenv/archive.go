@@ -19,6 +19,8 @@ var errArchiveUnreachable = errors.New("the archive refused the connection")
 // ArchiveServer is a simulated store for the archives of all groups. Its fields may be changed at any time.
 type ArchiveServer struct {
 	Store *walarchive.MemoryStore
+	// Key is that of the archives that Open returns afterwards.
+	Key [walarchive.KeySize]byte
 	// IsDown fails every call, and IsFull every create.
 	IsDown, IsFull bool
 	// Latency is the duration of every call, and WriteLatency is added to that of a create.
@@ -59,7 +61,7 @@ func (s *ArchiveServer) CorruptObject(name string) {
 // Open returns the archive of group as p reaches it. Its snapshots have small parts.
 func (s *ArchiveServer) Open(p *Process, group string) *walarchive.Archive {
 	archive, err := walarchive.New(walarchive.Options{
-		Store: archiveClient{s, p}, Group: group, Key: make([]byte, walarchive.KeySize), CA: "simulation", PartBytes: 4 << 10, Logger: p.Logger,
+		Store: archiveClient{s, p}, Group: group, Key: s.Key[:], CA: "simulation", PartBytes: 4 << 10, Logger: p.Logger,
 	})
 	if err != nil {
 		panic(err)
