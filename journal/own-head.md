@@ -55,6 +55,7 @@ failed a seed of `TestUnreadableSeeds`. `TestLeaderWithAnotherKeyChangesNothing`
 - About 60 bytes for each envelope, and about 120 for each write of the log. One more fsync when a group becomes idle.
 - A shard's leader sends a deferred release notice when it starts the next append before the next entry. Without that, the followers were two objects behind after pipelined appends.
 - If appends take 10 ms or more, the leader stores the head in that case too, with one more fsync. Before that, 1 of 6 restarts of a whole group under load, in a read outage of MinIO, had to wait for the reads.
+  With faster appends it does so only once nothing else is pending. An independent test (model-labelled) had killed all replicas 0.1 s after a burst and corrupted the newest two objects, and 2 of 10 rounds needed `recover`.
 - A group waits until reads work, instead of 15 s, if its replicas are two or more appends behind. That takes a read outage together with a power loss of all replicas under load, or with a leader that is cut off from its
   followers but not from the store. `recover` ends the wait.
 

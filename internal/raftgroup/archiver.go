@@ -493,8 +493,10 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 	}
 	head, generation := a.head, a.generation
 	a.isAppending = true
-	if a.appendLatency >= minSlowAppendLatency && s.hardState.OwnHead != s.writes.storedOwnHead {
-		s.writes.storeHardState(nil) // After a power loss, the next leader tolerates only one unknown object.
+	// After a power loss, the next leader tolerates only one object beyond the stored head, and this append may be the second.
+	storedHead, isSecond := s.writes.storedOwnHead, s.hardState.OwnHead != s.writes.storedOwnHead
+	if isSecond && a.appendLatency >= minSlowAppendLatency {
+		s.writes.storeHardState(nil)
 	}
 	a.callArchive(func(ctx context.Context) (err error) {
 		head, err = a.archive.Append(ctx, head, generation, batch)
@@ -503,6 +505,9 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - a.callStartTime).Seconds())
 		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
 		s.recordOwnHead(head)
+		if isSecond && s.writes.storedOwnHead == storedHead && s.tail.last.Index == last.Index {
+			s.writes.storeHardState(nil)
+		}
 		a.appendLatency = a.getCallLatency()
 		s.archiveHealth.recordLatency(a.appendLatency, s.config.Limits.MaxArchiveLatency, true)
 		if last.Index == commitIndex {
@@ -556,6 +561,11 @@ func (a *archiver) isArchiveAwaited() bool {
 		max(a.ageTicks, s.archiveHealth.failedTicks) < suspensionTicks
 }
 
+// isWaitingForComparison reports whether only the signs of another writer keep the leader from suspending a failed archive.
+func (a *archiver) isWaitingForComparison() bool {
+	return a.session.archiveHealth.failedTicks >= suspensionTicks && !a.mayBypassArchive()
+}
+
 func (a *archiver) getStatus() ArchiveStatus {
 	s := a.session
 	status := ArchiveStatus{Generation: a.head.Generation, Index: a.head.Last.Index, LastProblem: s.archiveHealth.lastCause}
@@ -564,7 +574,7 @@ func (a *archiver) getStatus() ArchiveStatus {
 		status.Problem = "no archive is configured"
 	case a.objection != "":
 		status.Problem = a.objection
-	case health.failedTicks >= suspensionTicks && !a.mayBypassArchive():
+	case a.isWaitingForComparison():
 		status.Problem = "a copy of the group may have changed the archive, so the leader waits for it: " + cmp.Or(health.cause, "no response")
 	case health.isSlow && (health.lastError == nil || health.isReachable):
 		status.Problem = health.describeLatency(s.config.Limits.MaxArchiveLatency)

@@ -132,6 +132,11 @@ func TestOverrideGivesUpAnUnprovenHead(t *testing.T) {
 	leader.restartWithDisk(leader.Disk.Clone())
 	g.Run(10 * time.Second)
 	g.awaitArchiveProblem("a copy of the group may have changed the archive")
+	if !slices.ContainsFunc(g.members, func(member *testMember) bool {
+		return strings.Contains(member.replica.Status().Reason, "only if no copy runs")
+	}) {
+		t.Error("no replica names the remedy in its reason")
+	}
 	if diagnosis := g.awaitDiagnosis(leader); diagnosis.IsServing || diagnosis.Progress != "" {
 		t.Fatalf("the diagnosis %+v rejects an override", diagnosis)
 	}
@@ -407,6 +412,19 @@ func TestGroupServesAfterAPowerLossBetweenSlowAppends(t *testing.T) {
 	}
 	g.waitUntil(time.Second, "both appends arrive", func() bool { return len(g.listObjectNames("/log/")) == objectCount+2 })
 	g.Run(10 * time.Millisecond)
+	g.restoreDisks(g.cloneDisks()...)
+	g.commit(1)
+}
+
+func TestGroupServesAfterAPowerLossThatFollowsABurst(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.WriteLatency = minSlowAppendLatency / 2
+	for index := range 2 {
+		g.propose(g.findLeader(), fmt.Sprint("pipelined ", index))
+		g.Run(4 * time.Millisecond)
+	}
+	g.Run(50 * time.Millisecond)
+	g.failReads("/log/")
 	g.restoreDisks(g.cloneDisks()...)
 	g.commit(1)
 }

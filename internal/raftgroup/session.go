@@ -293,6 +293,8 @@ func (s *session) computeStatus() Status {
 		status.Reason = "no leader"
 	case s.objection != "":
 		status.Reason = s.objection
+	case s.archiver != nil && !s.serving && s.archiver.isWaitingForComparison():
+		status.Reason = status.Archive.Problem + ` (only if no copy runs and that object is permanently lost, run "mtca admin recover")`
 	case s.applied.Position.Term != s.hardState.Term || s.leaderTerm != 0 && !s.serving:
 		status.Reason = "applying the log"
 	default:
