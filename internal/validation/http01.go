@@ -55,9 +55,6 @@ func (c *check) validateHTTP(request *Request) *acme.Problem {
 			return problem
 		}
 		if !isPermittedRedirect(response.status) {
-			if response.isHalfClosed && (response.coding != "" || strings.HasPrefix(request.KeyAuthorization, response.body)) {
-				c.attempt.isInconclusive = true
-			}
 			return checkChallengeResponse(describeURL(target), response, request.KeyAuthorization)
 		}
 		if redirectCount == maxRedirectCount {
@@ -172,8 +169,25 @@ func isNotVisibleASCII(character rune) bool {
 	return character < '!' || character > '~'
 }
 
-// fetchURL sends one GET request on a new connection.
+// fetchURL repeats a request whose response the site may have truncated. The first response counts only if the site gives no second one.
 func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem) {
+	earlierCount := len(c.evidence.Connections)
+	first, firstProblem := c.sendRequest(target, port, false)
+	if !first.isHalfClosed {
+		return first, firstProblem
+	}
+	firstRecord := c.evidence.Connections[earlierCount]
+	c.evidence.Connections = c.evidence.Connections[:earlierCount]
+	second, problem := c.sendRequest(target, port, true)
+	if problem == nil || firstProblem != nil || !c.attempt.isDefinite() {
+		return second, problem
+	}
+	c.evidence.Connections = append(c.evidence.Connections[:earlierCount], firstRecord)
+	return first, nil
+}
+
+// sendRequest sends one GET request on a new connection. asksToClose is for a site that sends no length.
+func (c *check) sendRequest(target *url.URL, port int, asksToClose bool) (httpResponse, *acme.Problem) {
 	host := strings.TrimSuffix(target.Hostname(), ".")
 	conn, problem := c.connect(host, port)
 	if problem != nil {
@@ -187,7 +201,10 @@ func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem
 	c.evidence.Connections = append(c.evidence.Connections, record)
 
 	var stream net.Conn = conn
-	closer, _ := conn.Conn.(halfCloser)
+	var closer halfCloser
+	if !asksToClose {
+		closer, _ = conn.Conn.(halfCloser)
+	}
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
 		client, err := c.startTLS(conn, host)
@@ -198,8 +215,8 @@ func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem
 		stream, closer = client, nil
 	}
 	response, err := c.exchangeHTTP(stream, closer, target)
-	if err != nil {
-		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
+	if err != nil { // After a timeout, the retry asks the site to close.
+		return httpResponse{isHalfClosed: response.isHalfClosed && !isTimeout(err)}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 	}
 	return response, nil
 }
@@ -227,9 +244,6 @@ func (c *check) exchangeHTTP(stream io.ReadWriter, closer halfCloser, target *ur
 	response, err := readResponse(reader, closer)
 	if limited.N == 0 {
 		return httpResponse{}, fmt.Errorf("the response has more than %d bytes", maxResponseSize)
-	}
-	if err != nil && response.isHalfClosed {
-		c.attempt.isInconclusive = true
 	}
 	return response, err
 }

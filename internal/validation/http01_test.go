@@ -231,37 +231,38 @@ func TestOnlyALastHTTPAttemptAsksTheSiteToClose(t *testing.T) {
 	}
 }
 
-// The site sends its body in two parts, and closes on request or at the end of its input.
+// The site closes on request or at the end of its input, and then omits the rest of its body. After a timeout the CA would reset the connection instead.
 func TestHTTPResponseWithoutALengthNeedsNoTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
-		body          string
-		isTruncating  bool
-		expected      acme.ProblemType
-		expectedCount int64
+		start, rest string
+		// servesOnce makes the site close further connections without a response.
+		servesOnce bool
+		expected   acme.ProblemType
 	}{
-		"correct":                           {testKeyAuthorization, false, "", 1},
-		"extra text":                        {testKeyAuthorization + "x", false, acme.Unauthorized, 1},
-		"truncated at the end of the input": {testKeyAuthorization, true, "", 2},
+		"complete":       {start: testKeyAuthorization},
+		"truncated":      {start: testKeyAuthorization[:10], rest: testKeyAuthorization[10:]},
+		"later text":     {start: testKeyAuthorization, rest: "x", expected: acme.Unauthorized},
+		"one connection": {start: testKeyAuthorization, servesOnce: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var requestCount atomic.Int64
+			var requestCount, halfCloseCount atomic.Int64
 			port := serveConnections(t, func(conn net.Conn) {
 				request, err := http.ReadRequest(bufio.NewReader(conn))
-				if err != nil {
+				if err != nil || requestCount.Add(1) > 1 && test.servesOnce {
 					return
 				}
-				requestCount.Add(1)
-				_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n"+test.body[:10])
-				if request.Close || !test.isTruncating {
-					_, _ = io.WriteString(conn, test.body[10:])
-				}
-				if !request.Close {
-					_, _ = io.Copy(io.Discard, conn)
+				_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n"+test.start)
+				if request.Close {
+					_, _ = io.WriteString(conn, test.rest)
+				} else if _, err := io.Copy(io.Discard, conn); err == nil {
+					halfCloseCount.Add(1)
 				}
 			})
-			_, problem := newFixture(t, Config{HTTPPort: port, RetryPeriod: DefaultRetryPeriod}).validate(acme.ChallengeHTTP01, "a.test")
-			if checkProblem(t, problem, test.expected, ""); requestCount.Load() != test.expectedCount {
-				t.Errorf("the site got %d requests, expected %d", requestCount.Load(), test.expectedCount)
+			fixture := newFixture(t, Config{HTTPPort: port, RetryPeriod: DefaultRetryPeriod})
+			encoded, problem := fixture.validate(acme.ChallengeHTTP01, "a.test")
+			checkProblem(t, problem, test.expected, "")
+			if connections := mustDecodeEvidence(t, encoded).Connections; halfCloseCount.Load() != 1 || len(connections) != 1 {
+				t.Errorf("%d connections were half-closed, and the evidence has %+v, expected one of each", halfCloseCount.Load(), connections)
 			}
 		})
 	}
