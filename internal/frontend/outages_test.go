@@ -114,75 +114,92 @@ func (n *testNode) setFormerShard(caller rpc.Caller) {
 	n.waitForSecondShard(caller == unavailableCaller{})
 }
 
-// startNodeWithMovedName returns a frontend with limits of 2, and a name whose certificate is on the second shard, but that selects the third.
-func startNodeWithMovedName(t *testing.T) (node *testNode, owner *acmeclient.Account, name string) {
-	node = startLoneNode(t, 3, func(limits *quota.Limits) {
-		limits.CertificatesPerDomain = quota.Limit{Count: 2, PeriodHours: 24}
-		limits.OrdersPerAccount = limits.CertificatesPerDomain
+// runWithMovedName runs test on a frontend with limits of 2, and with a name whose certificate is on the second shard, but that selects the third.
+func runWithMovedName(t *testing.T, test func(t *testing.T, node *testNode, owner *acmeclient.Account, name string)) {
+	runInVirtualTime(t, 3, func(t *testing.T, node, _ *testNode) {
+		name := findMovedName("a", "site.test")
+		node.changeSettings(func(settings *Settings) { settings.Frontends, settings.OrderShardCount = settings.Frontends[:1], 2 })
+		owner := node.registerAccount(generateKey())
+		node.obtain(owner, name)
+		node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 3 })
+		test(t, node, owner, name)
+	}, func(settings *Settings) {
+		settings.AccountShardCount, settings.Limits.CertificatesPerDomain = 1, quota.Limit{Count: 2, PeriodHours: 24}
+		settings.Limits.OrdersPerAccount = settings.Limits.CertificatesPerDomain
 	})
-	name = findMovedName("a", "site.test")
-	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
-	owner = node.registerAccount(generateKey())
-	node.obtain(owner, name)
-	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 3 })
-	return node, owner, name
 }
 
 func TestRenewalIsNotChargedWhileItsFormerShardFails(t *testing.T) {
-	t.Run("failover", func(t *testing.T) {
-		node, owner, name := startNodeWithMovedName(t)
-		node.shards[1].interceptOnce(shardapi.GetControl.ID(), func(func() ([]byte, error)) ([]byte, error) { return nil, rpc.ErrUnavailable })
-		node.obtain(owner, name)
-		node.obtain(owner, "new.site.test")
-		checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
-	})
-	t.Run("outage", func(t *testing.T) {
-		node, owner, name := startNodeWithMovedName(t)
-		node.setFormerShard(unavailableCaller{})
-		order := node.prepareOrder(owner, name)
-		node.setFormerShard(node.shards[1])
-		node.complete(owner, order)
-		node.obtain(owner, "new.site.test")
-	})
-	for name, isOrderedEarlier := range map[string]bool{"finalization in the outage": false, "new name ordered before the outage": true} {
-		t.Run(name, func(t *testing.T) {
-			node, owner, name := startNodeWithMovedName(t)
-			var newOrder *acmeclient.Order
-			if isOrderedEarlier {
-				node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
-				newOrder = node.prepareOrder(owner, findUnmovedName("new"))
-			}
+	for testName, test := range map[string]func(*testing.T, *testNode, *acmeclient.Account, string){
+		"failover": func(_ *testing.T, node *testNode, owner *acmeclient.Account, name string) {
+			node.shards[1].interceptOnce(shardapi.GetControl.ID(), func(func() ([]byte, error)) ([]byte, error) { return nil, rpc.ErrUnavailable })
+			node.obtain(owner, name)
+			node.obtain(owner, "new.site.test")
+		},
+		"order in the outage": func(_ *testing.T, node *testNode, owner *acmeclient.Account, name string) {
+			node.setFormerShard(unavailableCaller{})
+			order := node.prepareOrder(owner, name)
+			node.setFormerShard(node.shards[1])
+			node.complete(owner, order)
+			node.obtain(owner, "new.site.test")
+		},
+		"finalization in the outage": func(t *testing.T, node *testNode, owner *acmeclient.Account, name string) {
 			node.setFormerShard(unavailableCaller{})
 			node.obtain(owner, name)
 			checkProblem(t, node.postOrder(owner, newOrderRequest(findUnmovedName("other"))), acme.ServerInternal)
 			node.setFormerShard(node.shards[1])
-			if !isOrderedEarlier {
-				newOrder = node.prepareOrder(owner, findUnmovedName("new"))
-			}
-			node.complete(owner, newOrder)
-			checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+			node.obtain(owner, "new.site.test")
+		},
+		"new name ordered before the outage": func(_ *testing.T, node *testNode, owner *acmeclient.Account, name string) {
+			node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
+			order := node.prepareOrder(owner, findUnmovedName("new"))
+			node.setFormerShard(unavailableCaller{})
+			node.obtain(owner, name)
+			node.setFormerShard(node.shards[1])
+			node.complete(owner, order)
+		},
+	} {
+		t.Run(testName, func(t *testing.T) {
+			runWithMovedName(t, func(t *testing.T, node *testNode, owner *acmeclient.Account, name string) {
+				test(t, node, owner, name)
+				checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+			})
 		})
 	}
 }
 
 func TestOutageOfAFormerShardKeepsTheLimits(t *testing.T) {
-	node, owner, _ := startNodeWithMovedName(t) // The counters are on the first shard, which never fails.
-	node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
-	index, certificateCount := 0, 0
-	for _, caller := range []rpc.Caller{unavailableCaller{}, node.shards[1]} {
-		node.setFormerShard(caller)
-		for range 2 {
-			name := findMovedName(fmt.Sprint("b", index, "-"), "other.test")
-			if index++; node.postOrder(owner, newOrderRequest(name)) == nil {
-				node.obtain(owner, name)
-				certificateCount++
+	runWithMovedName(t, func(t *testing.T, node *testNode, owner *acmeclient.Account, _ string) { // The counters are on the first shard, which never fails.
+		node.changeSettings(func(settings *Settings) { settings.Limits.OrdersPerAccount.Count = 100 })
+		index, certificateCount := 0, 0
+		for _, caller := range []rpc.Caller{unavailableCaller{}, node.shards[1]} {
+			node.setFormerShard(caller)
+			for range 2 {
+				name := findMovedName(fmt.Sprint("b", index, "-"), "other.test")
+				if index++; node.postOrder(owner, newOrderRequest(name)) == nil {
+					node.obtain(owner, name)
+					certificateCount++
+				}
 			}
 		}
-	}
-	if certificateCount != 2 {
-		t.Errorf("the domain has %d certificates under a limit of 2", certificateCount)
-	}
-	checkProblem(t, node.postOrder(owner, newOrderRequest("new.other.test")), acme.RateLimited)
+		if certificateCount != 2 {
+			t.Errorf("the domain has %d certificates under a limit of 2", certificateCount)
+		}
+		checkProblem(t, node.postOrder(owner, newOrderRequest("new.other.test")), acme.RateLimited)
+	})
+}
+
+func TestLaterRenewalRefundsNoProvisionalCharge(t *testing.T) {
+	runWithMovedName(t, func(t *testing.T, node *testNode, owner *acmeclient.Account, _ string) {
+		name := findMovedName("b", "site.test")
+		node.setFormerShard(unavailableCaller{})
+		node.obtain(owner, name)
+		node.setFormerShard(node.shards[1])
+		time.Sleep(5 * time.Second)
+		node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
+		node.obtain(owner, name)
+		checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+	})
 }
 
 func TestKnownIssueOutagesOfTwoShardsTripleALimit(t *testing.T) {

@@ -1302,8 +1302,8 @@ func (z *ControlReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ControlRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
 	for za0002 := range z.Identifiers {
@@ -1313,6 +1313,7 @@ func (z *ControlRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.MaxPrecedentTime)
 	return
 }
 
@@ -1354,6 +1355,14 @@ func (z *ControlRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxPrecedentTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxPrecedentTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1372,6 +1381,7 @@ func (z *ControlRequest) Msgsize() (s int) {
 	for za0002 := range z.Identifiers {
 		s += z.Identifiers[za0002].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

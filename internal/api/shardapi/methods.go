@@ -161,6 +161,8 @@ type ListOrdersReply struct {
 type ControlRequest struct {
 	Account     AccountID
 	Identifiers []acme.Identifier
+	// MaxPrecedentTime, unless it is 0, omits a precedent that was finalized after this Unix time.
+	MaxPrecedentTime int64
 }
 
 // ControlReply contains what one shard knows about the identifiers of a ControlRequest.

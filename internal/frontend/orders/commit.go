@@ -71,7 +71,7 @@ func (f *finalizer) applyLimits(
 	for hasSearched := false; ; {
 		search := quota.SearchComplete
 		if order.IsDiverted && exemption == shardapi.ExemptionNone && !hasSearched {
-			exemption, search = f.renewals.repeatSearch(ctx, order)
+			exemption, search = f.renewals.repeatSearch(ctx, order, 0)
 		}
 		rejection, err := attempt(f.view.Limiter.NewCertificate(order, signer.URL, exemption, search), exemption)
 		switch {

@@ -143,7 +143,7 @@ func (c *creator) attemptOrder(
 		}
 		exemption := reply.Denial.Exemption
 		if limits.RequiresPrecedent && !reply.Denial.HasPrecedent {
-			if limits.Precedent, err = c.renewals.findPrecedentOn(ctx, formerShards, &request.Order); err != nil {
+			if limits.Precedent, err = c.renewals.findPrecedentOn(ctx, formerShards, &request.Order, 0); err != nil {
 				event.Refund()
 				return nil, nil, errSearchIncomplete
 			}

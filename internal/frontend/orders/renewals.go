@@ -48,14 +48,16 @@ func selectPrecedent(control *shardapi.ControlReply, err error) (shardapi.Preced
 }
 
 // findPrecedentOn returns the highest precedent of order on shards. It returns an error only without a precedent.
-func (r *renewalPolicy) findPrecedentOn(ctx *call.Context, shards []uint16, order *shardapi.Order) (shardapi.Precedent, error) {
-	return selectPrecedent(r.view.FetchControlFrom(ctx, shards, &shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, showsOwnPrecedent))
+// maxTime is as in shardapi.ControlRequest.
+func (r *renewalPolicy) findPrecedentOn(ctx *call.Context, shards []uint16, order *shardapi.Order, maxTime int64) (shardapi.Precedent, error) {
+	request := &shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers, MaxPrecedentTime: maxTime}
+	return selectPrecedent(r.view.FetchControlFrom(ctx, shards, request, showsOwnPrecedent))
 }
 
 // repeatSearch searches the former shards of an order with IsDiverted.
-func (r *renewalPolicy) repeatSearch(ctx *call.Context, order *shardapi.Order) (shardapi.Exemption, quota.PrecedentSearch) {
+func (r *renewalPolicy) repeatSearch(ctx *call.Context, order *shardapi.Order, maxTime int64) (shardapi.Exemption, quota.PrecedentSearch) {
 	shards, search := r.listFormerShards(order, r.view.Load())
-	switch precedent, err := r.findPrecedentOn(ctx, shards, order); {
+	switch precedent, err := r.findPrecedentOn(ctx, shards, order, maxTime); {
 	case precedent != shardapi.PrecedentNone:
 		return shardapi.ExemptionIssuedNames, quota.SearchComplete
 	case err != nil:
@@ -99,7 +101,7 @@ func (r *renewalPolicy) classifyOrder(ctx *call.Context, id shardapi.OrderID) (i
 	if err != nil || reply.State == nil {
 		return false, err == nil && r.view.Now().Sub(id.CreatedAt()) >= ReplacementClaimLifetime
 	}
-	exemption, search := r.repeatSearch(ctx, &reply.State.Order)
+	exemption, search := r.repeatSearch(ctx, &reply.State.Order, id.CreatedAt().Unix()) // A later finalization may be the renewal of this order.
 	return exemption != shardapi.ExemptionNone, search == quota.SearchComplete
 }
 

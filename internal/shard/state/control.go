@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"math"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -155,7 +157,7 @@ func (s *State) ReadControl(reader writebuffer.Reader, request *shardapi.Control
 		}
 	}
 	var err error
-	reply.Precedent, err = s.Renewals.FindPrecedent(reader, request.Account, request.Identifiers, now)
+	reply.Precedent, err = s.Renewals.findPrecedentUntil(reader, request.Account, request.Identifiers, now, cmp.Or(request.MaxPrecedentTime, math.MaxInt64))
 	return reply, err
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,7 +46,17 @@ func mayHaveNoPrecedent(issuance *shardapi.Issuance) bool {
 
 // FindPrecedent reports who has finalized an order for exactly identifiers within MaxRecordAge. It may run off the loop.
 func (r *RenewalIndex) FindPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
+	return r.findPrecedentUntil(reader, account, identifiers, now, math.MaxInt64)
+}
+
+// findPrecedentUntil ignores a finalization after the Unix time maxTime. Only the latest one has a record.
+func (r *RenewalIndex) findPrecedentUntil(
+	reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time, maxTime int64,
+) (shardapi.Precedent, error) {
 	latest, err := r.indexes.findNameSet(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
+	if latest != nil && latest.Time > maxTime {
+		latest = nil
+	}
 	switch {
 	case err != nil:
 		return shardapi.PrecedentNone, err
@@ -57,7 +68,7 @@ func (r *RenewalIndex) FindPrecedent(reader writebuffer.Reader, account shardapi
 		return shardapi.PrecedentNone, nil
 	}
 	own, err := r.indexes.findNameSet(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
-	if own == nil {
+	if own == nil || own.Time > maxTime {
 		return shardapi.PrecedentNone, err
 	}
 	return shardapi.PrecedentSameAccount, nil

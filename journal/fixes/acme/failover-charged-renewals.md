@@ -20,6 +20,9 @@ repeats its search, has the charges of renewals refunded and the others confirme
 I had first rejected a refund because new names would get 429 throughout the outage. That was wrong: these two limits give 503 while any shard is down, since the rejected order may itself be a renewal.
 The list consists of ordinary records of the counter table, so no stored format changes.
 
+An independent test of this fix (model-labelled) got the charges of new names refunded: it renewed them on a shard that was added later, and the search took those renewals for precedents. Only a precedent from before the order counts now
+(`TestLaterRenewalRefundsNoProvisionalCharge`).
+
 **Cost.** One byte in each quota request. During the outage, undecided renewals share the usual allowance, as in the third release, and orders beyond it get 503. A charge can be refunded only until the counter, as it then was,
 would have emptied. A subject that stays near its limit for all that time without a rejection keeps it.
 
