@@ -73,6 +73,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The archive's log had no bound on its objects](archive-object-count.md)
 - [The fixed cost of a Raft entry](raft-entry-cost.md)
 - [Load moved leaders](transfers-under-load.md)
+- [Leaders without CPU time](starved-leaders.md)
 - [Snapshots that skip unchanged files](incremental-snapshots.md)
 
 ## Shards

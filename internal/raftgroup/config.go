@@ -124,6 +124,10 @@ type Config struct {
 	Archive *walarchive.Archive
 	// Preferred makes the leader transfer leadership to this replica once it has kept up for Limits.LeadershipTransferDelay.
 	Preferred bool
+	// ReadCPUTime returns the CPU time of the process. ReadMachineTimes returns how long the CPUs of the machine have computed and how
+	// long its host has withheld them, or zeros; it runs off the loop. If they are nil, a shortage of CPU time moves no leader.
+	ReadCPUTime      func() time.Duration
+	ReadMachineTimes func() (busyTime, stealTime time.Duration)
 	// ListDependency, unless it is nil, returns the replicas of the group named DependencyName, whose leader this
 	// group's leader calls. A replica that cannot reach it is ineligible for CauseDependency.
 	ListDependency func() []rpc.Caller

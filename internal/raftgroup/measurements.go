@@ -25,7 +25,22 @@ type measurements struct {
 	// writeCount log writes have completed since the last tick, in writeTime.
 	writeCount int
 	writeTime  time.Duration
+
+	starvation leadership.Starvation
+	// pause is the time by which the last tick was late because the process did not run.
+	pause time.Duration
+	// cpuTime is the result of Config.ReadCPUTime at the tick before the one that is due at cpuDueTime.
+	cpuTime, cpuDueTime time.Duration
+	// machineTimes is the last result of Config.ReadMachineTimes, and machineReadTime the start of the last call.
+	machineTimes    machineTimes
+	machineReadTime time.Duration
 }
+
+// machineTimes are cumulative, up to the monotonic readTime.
+type machineTimes struct{ readTime, busyTime, stealTime time.Duration }
+
+// machineReadInterval is the time between two calls of Config.ReadMachineTimes while the group is busy.
+const machineReadInterval = time.Second
 
 func (m *measurements) tick() {
 	s := m.session
@@ -48,8 +63,39 @@ func (m *measurements) tick() {
 		m.writeLatencies.Add(age)
 	}
 	m.writeCount, m.writeTime = 0, 0
+	m.measurePause(now)
+	if s.config.ReadMachineTimes != nil && s.replica.probes.isBusy() && now-m.machineReadTime >= machineReadInterval {
+		m.machineReadTime = now
+		m.measureSteal()
+	}
 	m.clientCount, m.latency = s.replica.probes.countClients(now), m.estimateLatency()
 	m.isMissingQuorum = needsFollowers && !s.voters.isMajority(1+len(s.voters.listVotingPeers())-m.countUnreachablePeers())
+}
+
+func (m *measurements) measurePause(now time.Duration) {
+	s := m.session
+	if s.config.ReadCPUTime == nil {
+		return
+	}
+	cpuTime := s.config.ReadCPUTime()
+	if m.pause = 0; m.cpuDueTime == s.tickDueTime { // Otherwise the previous tick has measured nothing.
+		m.pause = m.starvation.AddTick(tickInterval, max(now-s.tickDueTime, 0), cpuTime-m.cpuTime)
+	}
+	m.cpuTime, m.cpuDueTime = cpuTime, s.nextTickTime
+}
+
+func (m *measurements) measureSteal() {
+	s := m.session
+	var current machineTimes
+	s.runUnguardedWork(func() {
+		current.busyTime, current.stealTime = s.config.ReadMachineTimes()
+		current.readTime = s.config.Loop.Monotonic()
+	}, func() {
+		if previous := m.machineTimes; previous.busyTime > 0 && current.busyTime > 0 && current.readTime > previous.readTime {
+			m.starvation.AddMachineTimes(current.readTime-previous.readTime, current.busyTime-previous.busyTime, current.stealTime-previous.stealTime)
+		}
+		m.machineTimes = current
+	})
 }
 
 func (m *measurements) recordWrite(duration time.Duration) {
@@ -82,7 +128,7 @@ func (m *measurements) probePeers() {
 	}
 }
 
-// estimateLatency returns the duration of a log write plus that of a round trip to a quorum, or 0 if the
+// estimateLatency returns the sum of the durations of a log write, a round trip to a quorum and a pause of the process, or 0 if the
 // round trips are not known.
 func (m *measurements) estimateLatency() time.Duration {
 	s := m.session
@@ -94,5 +140,5 @@ func (m *measurements) estimateLatency() time.Duration {
 		roundTrips = append(roundTrips, slices.Min(s.transport.links[id].roundTrips)) // Only a lasting delay counts.
 	}
 	slices.Sort(roundTrips)
-	return m.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2]
+	return m.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2] + m.starvation.PauseDelay
 }

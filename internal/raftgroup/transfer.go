@@ -36,7 +36,8 @@ func (t *transferController) tick() {
 	own := t.getEligibility()
 	selected := t.policy.SelectTransfer(&leadership.Observation{
 		Own: own, IsPreferred: s.config.Preferred, IsBusy: s.replica.probes.isBusy(), LastIndex: s.tail.last.Index, Followers: t.listEligibleFollowers(),
-		Now: s.config.Loop.Monotonic(), Interval: tickInterval, ProbeInterval: s.replica.GetProbeInterval(), PreferredDelay: s.config.Limits.LeadershipTransferDelay,
+		Now: s.config.Loop.Monotonic(), Interval: tickInterval + s.measurements.pause,
+		ProbeInterval: s.replica.GetProbeInterval(), PreferredDelay: s.config.Limits.LeadershipTransferDelay,
 	})
 	switch target := selected.Target; {
 	case target.ID == raft.None:
@@ -46,7 +47,8 @@ func (t *transferController) tick() {
 	default:
 		s.config.Logger.Warn("handing over to a more eligible replica", "replica", target.ID, "ineligibility", selected.Ineligibility.String(),
 			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Eligibility.ClientCount,
-			"latency", own.Latency, "target_latency", target.Eligibility.Latency)
+			"latency", own.Latency, "target_latency", target.Eligibility.Latency,
+			"loop_delay", own.LoopDelay, "steal_percent", own.StealPercent, "target_steal_percent", target.Eligibility.StealPercent)
 	}
 	t.drainAndTransferTo(selected.Target.ID)
 }
@@ -55,13 +57,19 @@ func (t *transferController) tick() {
 func (t *transferController) listEligibleFollowers() (followers []leadership.Follower) {
 	s := t.session
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if peer := s.transport.links[id]; s.transport.isPeerActive(id) && s.voters.canLead(id) {
+		if peer := s.transport.links[id]; t.isFollowerActive(id) && s.voters.canLead(id) {
 			followers = append(followers, leadership.Follower{
 				ID: id, Eligibility: peer.eligibility, IsReady: peer.ready, IsPreferred: peer.preferred, AppliedIndex: peer.applied, MatchIndex: progress.Match,
 			})
 		}
 	})
 	return followers
+}
+
+// isFollowerActive also counts ticks, because the messages that arrive during a pause of the leader may be read only after its next tick.
+func (t *transferController) isFollowerActive(id uint64) bool {
+	s := t.session
+	return s.transport.isPeerActive(id) || id != s.config.ID && s.measurements.starvation.PauseDelay > tickInterval/2 && s.transport.links[id].unresponsiveTicks <= activeTicks
 }
 
 // transferToAnyFollower transfers leadership to the best follower, even if this replica is more eligible.
@@ -88,7 +96,10 @@ func (t *transferController) drainAndTransferTo(targetID uint64) {
 	t.targetID, t.drainTicks, t.isRequested = targetID, maxDrainTicks, false
 }
 
-func (t *transferController) countTick() { t.drainTicks-- }
+// countTick also counts the ticks that a pause has displaced.
+func (t *transferController) countTick() {
+	t.drainTicks -= 1 + int(t.session.measurements.pause/tickInterval)
+}
 
 // advance runs after every event of a leader.
 func (t *transferController) advance() {
@@ -131,6 +142,7 @@ func (t *transferController) getEligibility() leadership.Eligibility {
 	s := t.session
 	own := leadership.Eligibility{Causes: s.replica.ineligibility.causes, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
 	own.IsMissingArchive = s.isMissingArchive()
+	own.StealPercent, own.LoopDelay = s.measurements.starvation.GetStealPercent(), s.measurements.starvation.LoopDelay
 	if s.measurements.isMissingQuorum {
 		own.Causes |= leadership.CauseNoQuorum
 	}

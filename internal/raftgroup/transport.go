@@ -121,10 +121,13 @@ func (t *transport) send(m *raftpb.Message) {
 	}
 }
 
+// activeTicks is how long a peer counts as active after its last message.
+const activeTicks = 4
+
 // isPeerActive reports whether id is a peer that has responded to one of the last few heartbeats.
 func (t *transport) isPeerActive(id uint64) bool {
 	s := t.session
-	return id != s.config.ID && s.config.Loop.Monotonic()-t.links[id].lastHeardTime < 4*tickInterval
+	return id != s.config.ID && s.config.Loop.Monotonic()-t.links[id].lastHeardTime < activeTicks*tickInterval
 }
 
 // isProbing reports whether Raft does not know where the log of the follower peerID ends.

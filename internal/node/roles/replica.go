@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/node/stores"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // maxArchivedEntries bounds the log objects of all groups together. A wal-archive node needs 0.3 GB of memory for a million, and 3 s at a start.
@@ -28,6 +29,7 @@ func (e *Environment) newRaftConfig() raftgroup.Config {
 		VoterCount: e.Config.Cluster.CountVoters(e.Config.Member.Group),
 		Mux:        e.Network.Mux, Logger: e.Logger, Registerer: e.getCARegisterer(), DiscardedCorruption: e.DiscardedCorruption,
 		TunePebble: stores.NewPebbleTuner(e.Config.Role), Archive: e.WALArchive,
+		ReadCPUTime: tuning.ReadCPUTime, ReadMachineTimes: tuning.ReadMachineTimes,
 		Limits: raftgroup.Limits{ArchiveSnapshotEntries: maxArchivedEntries / uint64(len(e.Config.Cluster.ListGroups()))},
 	}
 	store, _ := e.Config.Cluster.FindWALArchive(built.Group)

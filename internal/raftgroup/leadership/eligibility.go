@@ -17,6 +17,10 @@ type Eligibility struct {
 	IsMissingArchive bool
 	// Latency estimates the duration of a commit with the replica as the leader. It is 0 if unknown.
 	Latency time.Duration
+	// StealPercent is the recent peak of the share of CPU time that the machine's host withholds. Unlike LoopDelay, it does not depend on the role.
+	StealPercent int
+	// LoopDelay is the wait for the event loop, which Latency omits. It is 0 without Config.ReadCPUTime.
+	LoopDelay time.Duration
 }
 
 // Cause is a reason for which a replica is ineligible to lead. Each is one bit, and a higher bit is more
@@ -42,6 +46,26 @@ const (
 
 // A replica is much slower than another if its latency exceeds twice the other's by slowMargin.
 const slowMargin = 40 * time.Millisecond
+
+const (
+	// A replica whose StealPercent exceeds another's by stealMargin is not preferred to it.
+	stealMargin = 15
+	// From a difference of severeStealMargin, its LoopDelay is attributed to the host instead of the load.
+	severeStealMargin = 25
+)
+
+// getLatencyBeside returns the latency that is comparable with that of other.
+func (f Eligibility) getLatencyBeside(other Eligibility) time.Duration {
+	if f.StealPercent >= other.StealPercent+severeStealMargin {
+		return f.Latency + f.LoopDelay
+	}
+	return f.Latency
+}
+
+// compareSteal is positive if the host of f withholds clearly less than that of other.
+func (f Eligibility) compareSteal(other Eligibility) int {
+	return (other.StealPercent - f.StealPercent) / stealMargin
+}
 
 // Ineligibility is the most significant respect in which one eligibility is worse than another.
 type Ineligibility int
@@ -78,7 +102,7 @@ func (f Eligibility) findIneligibility(other Eligibility) Ineligibility {
 		return IneligibilityClock
 	case order < 0:
 		return IneligibilityReachability
-	case order == 0 && other.Latency > 0 && f.Latency > 2*other.Latency+slowMargin:
+	case order == 0 && other.Latency > 0 && f.getLatencyBeside(other) > 2*other.getLatencyBeside(f)+slowMargin:
 		return IneligibilityLatency
 	}
 	return IneligibilityNone
@@ -87,5 +111,5 @@ func (f Eligibility) findIneligibility(other Eligibility) Ineligibility {
 // canReplace reports whether a preferred replica with f may take over from a leader with other. Its
 // margin is half that of findIneligibility, so that it does not transfer leadership again at once.
 func (f Eligibility) canReplace(other Eligibility) bool {
-	return f.Causes == 0 && f.compareAvailability(other) >= 0 && f.Latency <= other.Latency*3/2+slowMargin/2
+	return f.Causes == 0 && f.compareAvailability(other) >= 0 && f.compareSteal(other) >= 0 && f.Latency <= other.Latency*3/2+slowMargin/2
 }

@@ -37,12 +37,14 @@ func (z Cause) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Eligibility) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Causes))
 	o = msgp.AppendInt(o, z.ClientCount)
 	o = msgp.AppendBool(o, z.IsMissingArchive)
 	o = msgp.AppendDuration(o, z.Latency)
+	o = msgp.AppendInt(o, z.StealPercent)
+	o = msgp.AppendDuration(o, z.LoopDelay)
 	return
 }
 
@@ -91,6 +93,22 @@ func (z *Eligibility) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StealPercent, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StealPercent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LoopDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LoopDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -105,7 +123,7 @@ func (z *Eligibility) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Eligibility) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.BoolSize + msgp.DurationSize + msgp.IntSize + msgp.DurationSize
 	return
 }
 

@@ -36,7 +36,7 @@ type Observation struct {
 	LastIndex           uint64
 	// Followers has the active followers that may lead, in the order of their IDs.
 	Followers []Follower
-	// Now is monotonic, and Interval the time since the last observation.
+	// Now is monotonic, and Interval the time since the last observation, without the wait for a busy loop.
 	Now, Interval time.Duration
 	// PreferredDelay is how long the preferred replica must keep up before its first transfer.
 	ProbeInterval, PreferredDelay time.Duration
@@ -104,7 +104,7 @@ func (p *Policy) updateSuperiorTimes(o *Observation) (hasIneligibility bool) {
 	for _, f := range o.Followers {
 		// The latencies of an idle group are out of date.
 		if d := o.Own.findIneligibility(f.Eligibility); d != IneligibilityNone && (d != IneligibilityLatency || o.IsBusy) {
-			p.superiorTimes[f.ID] = previous[f.ID] + o.Interval
+			p.superiorTimes[f.ID] = previous[f.ID] + o.Interval + o.Own.getLatencyBeside(f.Eligibility) - o.Own.Latency // The host has delayed this tick too.
 		}
 	}
 	return len(p.superiorTimes) > 0
@@ -122,7 +122,7 @@ func (p *Policy) getDelay(o *Observation, other Eligibility) time.Duration {
 		return o.ProbeInterval + max(margin, reachabilityMargin<<p.BackoffCount)
 	case IneligibilityLatency:
 		backoffDelay := latencyDelay << min(p.BackoffCount+2*p.LatencyBackoffCount, maxBackoffDoublings+1)
-		return max(scaleDelay(latencyDelay, float64(severeLatency)/float64(own.Latency-other.Latency)), backoffDelay)
+		return max(scaleDelay(latencyDelay, float64(severeLatency)/float64(own.getLatencyBeside(other)-other.getLatencyBeside(own))), backoffDelay)
 	default:
 		return 0
 	}
@@ -186,7 +186,7 @@ func FindBestFollower(followers []Follower, isEligible func(Follower) bool) (bes
 		}
 		if best.ID == 0 || f.IsReady && !best.IsReady || f.IsReady == best.IsReady && cmp.Or(
 			cmp.Compare(best.Eligibility.findIneligibility(f.Eligibility), f.Eligibility.findIneligibility(best.Eligibility)),
-			cmp.Compare(f.AppliedIndex, best.AppliedIndex), cmp.Compare(f.MatchIndex, best.MatchIndex)) > 0 {
+			f.Eligibility.compareSteal(best.Eligibility), cmp.Compare(f.AppliedIndex, best.AppliedIndex), cmp.Compare(f.MatchIndex, best.MatchIndex)) > 0 {
 			best = f
 		}
 	}
