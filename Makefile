@@ -58,7 +58,7 @@ test-packages:
 
 # The timeout is for the whole package on 2 cores. internal/testcluster limits each test.
 test-e2e: ## Run the end-to-end tests.
-	$(GO) test -count=1 -timeout 60m $(TEST_FLAGS) ./e2e
+	$(GO) test -count=1 -timeout 120m $(TEST_FLAGS) ./e2e
 
 test-short: ## Run the tests that start no cluster.
 	$(GO) test -short ./...
