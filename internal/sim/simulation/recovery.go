@@ -82,6 +82,11 @@ func (r *recovery) recoverFromLoss(g *group) {
 	r.eventCount = 0 // The limit applies to each loss.
 	var earlierDisks map[*node]*simenv.Disk
 	stableCount := 0
+	for _, o := range r.orders {
+		if o.progress == orderValidated && r.SampleChance(0.5) {
+			r.finalizeOrder(o, func() {}) // The backups have this order as ready.
+		}
+	}
 	r.injectFaults(func() {
 		earlierDisks = g.cloneDisks()
 		kinds := listLossKinds()
