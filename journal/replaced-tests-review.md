@@ -56,14 +56,19 @@ A model-labelled review, by a model that wrote none of them.
 | `TestEventCountsOnceAndItsLastJobRefundsIt` (ae0c20ea) | Stricter. The one changed expectation was the bug. Four new cases cover what it protected, that no job refunds another's charge, and the old result is still required of earlier commands. |
 | `TestGracePeriodEndsADayAfterTheWindowOnTheLeadersClock` (d97ff7ce) | Stricter: the same six cases with their messages, with the local clock a year ahead and behind, and an unconfirmed clock. |
 | `TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts` was deleted with its mechanism (953903fd) | `TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds` covers the reduction. No congestion of a shard reaches the handshakes' controller any more. The recovery is **weaker, as the design is**: half the window after 3 s and every order on time after 10 s, where no order waited after 3 s. |
-| An independent test's script derived an order's URL from the landmark URL, which has gained a segment | Removing the last segment first is as strict, because only the setup uses it. The manual of a9db680f listed `/landmark-cert/ID`, but told clients to take every URL from responses, and such URLs still work. |
+| `TestNodesThatMissedAnActivationConfirmNoKeyCompromise` gives the new CA 10% instead of 100% (968cb846) | The same assertions, and the old setup had a race. With 100% the outdated frontend is ready for a moment, and then not, with the outdated file in its reason. No test keeps that case. |
+| An independent test's script derived an order's URL from the landmark URL, which has gained a segment | Removing the last segment first is as strict, because only the setup uses it, and that copy passes. The manual of a9db680f listed `/landmark-cert/ID`, but told clients to take every URL from responses, and such URLs still work. |
 
 ### What the seeds detect
+
+Of the 114 mutations of 5ebf54c0, 113 were detected, in about an hour of CPU time. A mutation's test now stops at the expected error. Seeds also fail without each of the archive's five rules:
+a forgotten head, a generation of an unchecked history or a term from an unconfirmed clock, a suspension beside another writer, an unmeasured latency or an unreadable object, and a needless override.
 
 | Deliberate bug | Before | Now |
 |---|---|---|
 | No Raft fsync | A power loss tore the log, so replicas halted as corrupt. | A new fault drops all unsynchronized writes. In 2 of the first 60 seeds a shard then is missing acknowledged finalizations, and 7 more fail on corruption. It stays a wait and no wrong answer, because the shard compares itself with the log. |
 | Batch records deleted early | None of 40 aging seeds | 4 of 40. Half of the steps of running time end within a day of the retention. |
+| An order from before an override is finalized | None of 60 recovery seeds any more: few backups had a ready order that was finalized later. | Each loss first finalizes half of the ready orders, and the seeds violate I5. |
 | A slow archive is awaited | Only directed tests | `TestSlowArchiveSeeds` |
 
 **Wrong guess:** the first version of the new fault violated I3 and liveness in 3 of 40 seeds. Its copy of the disk had marked no directory as durable.
