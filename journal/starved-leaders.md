@@ -46,7 +46,8 @@ Real processes on 3 shared CPUs, with 2 shards. Each row is one run, with a faul
 | None; the CPUs are overloaded for 48 s | 1,300 | None | 85% | 28 s |
 | None; they are overloaded for 58 s | 2,500 | None | 12% | Not issued |
 
-The rules for steal time have run only in the simulation. Real nodes were only seen to exchange the value.
+A restarted preferred replica led again after 8.6 s. With a mock `/proc/stat` that showed 55% of steal time, it did not within 30 s, and did 69 s after that share fell to 0.
+A transfer because of steal time has run only in the simulation, and no real host was tested.
 
 ## Options that lost
 
@@ -60,7 +61,7 @@ The rules for steal time have run only in the simulation. Real nodes were only s
 
 ## Costs and limits
 
-A replica calls `getrusage` once a tick, and reads `/proc/stat` once a second under load. After a shortage, leadership returns up to about a minute later.
+A replica calls `getrusage` once a tick, and reads `/proc/stat` once a second under load. After a shortage, leadership returns about a minute later.
 Pauses of about one tick can fall between the ticks, and then count only once work queues behind them. A CPU quota of one core or more looks like load.
 
 **Tests.** `TestLeaderThatIsMostlyPausedTransfersOnce`, `TestOccasionalPausesCauseNoTransfer`, `TestLeaderStaysUnlessItsHostDelaysIt`, `TestLeadershipAvoidsHostsThatWithholdCPUTime`.

@@ -12,4 +12,5 @@ The cases come from public bug reports about other proxies.
 | HTTP/1.0 clients got 1xx responses, and the final response a guessed type. | `httputil.ReverseProxy` forwards them, and clears the header. | One writer handles both. | `TestInterimResponseReachesOnlyHTTP11Clients` |
 
 An early response costs the connection, and a stalled client is closed up to an eighth of the timeout later. An upstream that completes its
-response ends the upload, as Go's transport does for every client.
+response ends the upload, as Go's transport does for every client. In a later test, such an upstream got 10,000 of 100,000 bytes and then a read error,
+while the client got its 202. RFC 9110, Section 7.5, recommends sending the rest, which would need another transport. That was not attempted.
