@@ -2,7 +2,8 @@
 
 ## The problem
 In [a run on separate machines](storm-table-2.md#what-it-shows), a frontend whose host withheld 60 to 70% of its 8 cores delivered 2 to 173 renewals/s, and rejected steps of admitted orders.
-It should deliver 85% of what its remaining CPU time allows. **Two causes are in admission control, and neither is fixed.** A third effect, in the kernel, is unexplained.
+It should deliver 85% of what its remaining CPU time allows. Two causes were in admission control. The first attempt changed nothing, and [the second](#the-second-attempt) ended the collapse, but does not reach 85%.
+The system time is very likely [the growth of the heap](fixes/overload/heap-growth-stalled-frontends.md).
 
 | Seconds of that run | User, system, withheld cores | Handshakes | New orders | Downloads | Rejected steps |
 |---|---|---|---|---|---|
@@ -64,7 +65,7 @@ Neither the signals nor the busy processes reproduce that: system time stayed be
   The 120 MiB that one frontend gained in such an interval would take 0.2 s, not 13. Another spent 8.7 s in the kernel and gained 15 MiB. A host that is short of memory may be much slower; that was not measured.
 - **Waiting in the kernel for a descheduled virtual CPU** remains possible. Neither imitation stops a CPU inside the kernel. `perf record -a -g` during such an interval would tell.
 
-## Decision
+## The first decision
 Nothing changed. No variant comes near 85%, and each has a cost:
 
 - The minimum rate keeps pools from being reset after a shard's stall. Without it, two of three runs had 1,468 and 1,900 resets, against none.
@@ -72,3 +73,35 @@ Nothing changed. No variant comes near 85%, and each has a cost:
 - The larger minimum budget removes cause 2, but had the worst run at 800/s.
 
 The next thing to try is one estimate of the CPU time that the process really gets, from which the handshakes' minimum, the queues' lengths and the budget's minimum all follow.
+
+## The second attempt
+The reproduction above could not reject a step, because steps never waited while only one network did. With 8 or 32 source addresses, as behind several generators, it delivered nothing for seconds and rejected hundreds of steps.
+
+A tick now gets the CPU time that the process has used. If a tick is late and that is less than half of its CPUs' time, the ratio is the *availability*. Unlike the kernel's steal time it also covers signals, quotas and other processes.
+
+| Change | The model, with a quarter of the CPU time |
+|---|---|
+| None | 12% |
+| The handshakes' minimum and the delay are multiplied by the availability, the delay by at least a third. That minimum causes no debt. Steps of a network with a reward never wait. | 32% |
+| Also, handshakes have no burst and count three times while the mean availability is under 0.6 | 43% |
+
+The first row's changes were not measured one by one. Renewal information now waits as long as other requests, 4 s instead of 2, because a client does not repeat it.
+Charging nothing for the minimum lowered the timely orders after 30 s without a log from 86.9 to 84.8%, so it borrows up to half a tick.
+
+One frontend had 2 cores, and ran for 15 ms of every 100 during 20 s. The versions alternated. Certificates/s are those of the last 15 s. It delivers about 600 per CPU second without a shortage.
+
+| Machine, load | 5619172e: certificates/s | Rejected steps | Now: certificates/s | Rejected steps |
+|---|---|---|---|---|
+| 9% steal, 400/s | 34, 13, 14 | 2, 263, 246 | 108, 44, 57 | 0, 0, 0 |
+| Busy, 500/s | 0, 6, 9 | About 400, 170, 35 | 98, 45, 127 | 0, 0, 0 |
+
+With three frontends behind the generator's balancing at 900/s, of which one ran for 12 ms of every 100, 94.1 and 95.3% of all orders were on time before, and 96.3 and 98.0% now.
+At 1.5 times the capacity from 65,536 addresses, in one simultaneous pair, the rejected steps fell from 8,556 to 114, and the delivered share rose from 75 to 107%; the measured capacities were 788 and 654/s.
+
+**Costs.** Up to 1,900 connections were reset in such a shortage, against none. A network can spend its whole reward, up to 5 s for each CPU, on steps that go ahead of all other networks.
+
+**Shorter queues were not built,** although they gain most in the model. A balancer that counts requests in progress sends more to a frontend that rejects sooner: on separate machines one got far more than its share once it did.
+
+## What remains
+- At 3 to 4 times its remaining capacity, a frontend delivered 35 to 80% of that. For each certificate it still performs up to 2 handshakes and about 5 renewal lookups, and rejects 3 to 9 orders.
+- The steps of a network that has no certificate yet wait in their queue, and can be rejected. Their credit alone must not let them go ahead, because a client can save it for 10 minutes.

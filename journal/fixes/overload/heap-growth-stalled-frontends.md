@@ -40,4 +40,4 @@ All rows but the first also have the [changes of admission](../../severe-cpu-sho
 into the free memory. The heap may always grow by a quarter of the used memory. The test is `TestHeapGrowthPausesOnlyWhileNewMemoryIsSlow`.
 
 ## Cost
-While growth is paused, the frontend collected up to 0.8 times a second instead of 0.3. In the run without slow pages it never paused. Not built: touching the whole heap at the start, which would give every idle frontend 1.8 GiB.
+While growth is paused, the frontend collected up to 0.8 times a second instead of 0.3. In the run without slow pages it never paused, but it did in one later run on a busy machine. Not built: touching the whole heap at the start, which would give every idle frontend 1.8 GiB.
