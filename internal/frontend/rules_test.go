@@ -183,10 +183,17 @@ func TestBlockFailsWhileAnEntryThatItBlocksIsOnItsWayToTheSequencer(t *testing.T
 }
 
 func TestBlockDoesNotWaitForAnEntryThatIsLogged(t *testing.T) {
-	node, _ := startNodes(t, 1)
+	runInVirtualTime(t, 1, checkBlockOfALoggedEntry)
+}
+
+func checkBlockOfALoggedEntry(t *testing.T, node, _ *testNode) {
 	sequencer := &interceptor{Caller: rpc.LocalCaller{Mux: newFakeSequencer(), Role: rpc.RoleShard}}
 	shard := &interceptor{Caller: startShard(t, 0, sequencer)}
 	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{shard} })
+	defer func() { // The shard stops before the frontend, whose probes must have ended by then.
+		node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{node.shards[0]} })
+		time.Sleep(time.Minute)
+	}()
 	resumed := make(chan struct{})
 	defer close(resumed)
 	sequencer.interceptOnce(sequencerapi.AwaitCertified.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
