@@ -309,7 +309,7 @@ type stalledServer struct {
 	// finalizedCount orders were finalized, of which the first stalledCount report status.
 	finalizedCount, stalledCount, pollCount atomic.Int64
 	status                                  atomic.Value
-	isRateLimited                           atomic.Bool
+	isRateLimited, stopsAtRejection         atomic.Bool
 }
 
 const statusUnavailable = "unavailable"
@@ -324,6 +324,9 @@ func startStalledServer(t *testing.T) *stalledServer {
 		isOrder := strings.Contains(path, "finalize") || strings.Contains(path, "my-order")
 		switch {
 		case recorder.Code == http.StatusCreated && strings.Contains(path, "order") && s.isRateLimited.Load():
+			if s.stopsAtRejection.Load() {
+				s.status.Store(statusUnavailable)
+			}
 			writeProblem(writer, http.StatusTooManyRequests, acme.RateLimited, "limit")
 		case !isOrder || recorder.Code != http.StatusOK || s.finalizedCount.Load() == 0 || s.finalizedCount.Load() > s.stalledCount.Load():
 			writer.WriteHeader(recorder.Code)
@@ -376,6 +379,12 @@ func TestOrderThatIsProcessingAtTheTimeoutIsResumed(t *testing.T) {
 				s.checkAttempt(t, "processing", all, expectedCount, false)
 			}
 			s.checkAttempt(t, "", 0, 3, true)
+		},
+		"the timeout follows a rejection": func(t *testing.T, s *stalledServer) {
+			s.isRateLimited.Store(true)
+			s.stopsAtRejection.Store(true)
+			s.checkAttempt(t, "processing", all, 1, false)
+			s.checkAttempt(t, "", 0, 1, true)
 		},
 		"a further order is rejected": func(t *testing.T, s *stalledServer) {
 			s.isRateLimited.Store(true)

@@ -94,13 +94,14 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 // resumeFinalization waits until r.unsaved is valid. It discards an order that has failed or that the CA does not report as
 // processing, because another one may succeed, as when only the shard of this one is down.
 func (r *requester) resumeFinalization(ctx context.Context, saved assessment) error {
+	order := r.unsaved.Order
+	order.Status = "" // Only a response in this attempt keeps the order.
 	if r.unsaved.resumptionCount++; r.unsaved.isReorderDue() {
 		if isFinished, err := r.supersedeOrder(ctx, saved); isFinished {
 			return err
 		}
 	}
-	order := r.unsaved.Order
-	order.Status, r.client.Retry = "", true
+	r.client.Retry = true
 	err := r.client.ResumeFinalization(ctx, r.account, order)
 	switch {
 	case err == nil:
@@ -120,8 +121,11 @@ func (r *requester) resumeFinalization(ctx context.Context, saved assessment) er
 func (r *requester) supersedeOrder(ctx context.Context, saved assessment) (isFinished bool, err error) {
 	previous, loadedKey := r.unsaved, r.key
 	var current acme.Order
-	if _, err := r.client.Post(ctx, r.account, previous.URL, nil, &current); err != nil || current.Status != acme.StatusProcessing {
+	if _, err := r.client.Post(ctx, r.account, previous.URL, nil, &current); err != nil {
 		return false, nil //nolint:nilerr // The wait repeats the request.
+	}
+	if previous.Status = acme.StatusProcessing; current.Status != acme.StatusProcessing { // The wait reads the outcome.
+		return false, nil
 	}
 	r.key = previous.key // The CA may return the same order.
 	err = r.completeOrder(ctx, saved, previous.loadedKey)

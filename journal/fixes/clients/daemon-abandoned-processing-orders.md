@@ -9,6 +9,7 @@ Keeping the order in that case too would stop a renewal for the whole outage of 
 
 **What it caused.** An independent test of this fix (model-labelled) finalized an order while its CA was down, and then moved the names to another CA. The daemon kept polling, although a new order would have succeeded.
 A client cannot tell those two outages apart. So attempts 2, 4 and every eighth now place another order, with the same key. It supersedes the earlier one only once it is `processing` itself, so a rate limit costs no certificate.
+At first it still did if the timeout came between the rejection and the next poll, because only that poll counted as a report of `processing`. The same test found that.
 
 **Limit.** The order and a new key are only in memory, so a restart or a run without `--daemon` orders again.
 
