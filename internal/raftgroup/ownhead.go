@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"heliotrope.example/mtca/internal/raftgroup/wal"
@@ -103,10 +104,11 @@ func (a *archiver) fenceUnlessOwn(listed walarchive.Head) {
 	switch {
 	case a.isUnprovenHead(listed):
 		fence.isFenced = true
-	case listed.Generation == a.record.Generation || !a.record.IsActive:
+	case listed.Generation == a.record.Generation:
+	case !a.record.IsActive && errors.Is(s.archiveHealth.lastError, walarchive.ErrForeign):
 	case listed.Generation > a.record.Generation && own.Generation != 0 && listed.Incarnation == own.Incarnation:
 		fence.isFenced = true // The store is the same, so a copy may have started that generation.
-	case !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead):
+	case a.record.IsActive && !listed.HasSameName(a.head) && !listed.HasSameName(a.listedHead):
 		fence.waitTicks = comparisonTicks // The store may be another CA's, so each head delays a suspension only once.
 	}
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -427,4 +428,54 @@ func TestGroupServesAfterAPowerLossThatFollowsABurst(t *testing.T) {
 	g.failReads("/log/")
 	g.restoreDisks(g.cloneDisks()...)
 	g.commit(1)
+}
+
+func TestSuspendedSuccessorWaitsForAnUnreadableGenerationOfACopy(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.IsFull = true
+	g.commit(1)
+	leader := g.findLeader()
+	g.archive.IsFull = false
+	archive := leader.replica.config.Archive
+	head := testutil.Must(archive.FindHead(t.Context()))
+	testutil.Must(archive.Append(t.Context(), head, head.Generation+1, walarchive.Batch{}))
+	g.failReads("/")
+	leader.Kill()
+	g.Run(5 * time.Second)
+	if successor := g.findLeader(); successor != nil {
+		g.propose(successor, "fenced")
+	}
+	g.checkNoReplicaApplies("fenced", time.Minute)
+}
+
+func TestUnknownOwnHeadIsReplacedDuringASuspension(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	g.failNextAppend().Start()
+	g.commit(1)
+	g.Run(time.Second)
+	g.failNextAppend().Start()
+	g.commit(1)
+	g.checkSuspensionEnds(20 * time.Second)
+}
+
+func TestKnownIssueCopiesThatReplaceOneHeadBothServe(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	generation := g.findLeader().replica.Status().Archive.Generation
+	g.failNextAppend()
+	copies := addTestGroup(t, g.Environment, "clone-", len(g.members))
+	copies.archive = g.archive
+	// The first objects of both generations are still in transit.
+	g.archive.InterceptCreate = func(string, string, func()) bool { return true }
+	copies.restoreDisks(g.cloneDisks()...)
+	g.restoreDisks(g.cloneDisks()...)
+	var violation error
+	servesNewGeneration := func(leader *testMember) bool {
+		return leader != nil && leader.replica.session.applied.Archive.Generation > generation
+	}
+	if g.RunUntil(time.Minute, func() bool { return servesNewGeneration(g.findLeader()) && servesNewGeneration(copies.findLeader()) }) {
+		violation = errors.New("the group and its copy both serve a new generation")
+	}
+	testutil.ExpectFailure(t, violation, "the group and its copy both serve a new generation")
 }

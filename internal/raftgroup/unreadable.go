@@ -118,7 +118,8 @@ func (a *archiver) recordPredecessor(predecessor walarchive.Head) {
 }
 
 // giveUpHeadRead ends the failing reads of the group's own head: at once if the replicas know it, and otherwise shortly before they
-// would suspend the archive. The generation that then follows needs no old object, and it fences a copy, which a suspension does not.
+// would suspend the archive, or after minUnreadableTime in a suspension. The generation that then follows needs no old object, and it
+// fences a copy, which a suspension does not.
 func (a *archiver) giveUpHeadRead() {
 	health, listed := &a.session.archiveHealth, a.listedHead
 	isReadFailing := a.phase == phaseReading && a.isCalling && (a.callTicks >= minHangingReadTicks || isReadError(health.lastError)) ||
@@ -126,7 +127,8 @@ func (a *archiver) giveUpHeadRead() {
 	if !isReadFailing || a.unreadableHead != nil || a.hasOtherKey() {
 		return
 	}
-	if a.isKnownHead(listed) || a.record.IsActive && health.failedTicks >= headReadTicks && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
+	isOverdue := a.record.IsActive && health.failedTicks >= headReadTicks || a.readFailures.isUnreadable(health.lastError)
+	if a.isKnownHead(listed) || isOverdue && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
 		a.callCount++ // Abandons a read in progress.
 		a.phase, a.unreadableHead, a.isCalling, a.waitTicks = phaseLocating, &listed, false, 0
 	}
