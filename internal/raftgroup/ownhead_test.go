@@ -479,3 +479,15 @@ func TestKnownIssueCopiesThatReplaceOneHeadBothServe(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, violation, "the group and its copy both serve a new generation")
 }
+
+func TestRepairThatOutlastsASuspensionKeepsItsCause(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.IsDown = true
+	g.commit(5)
+	g.corruptObject("/log/", 0)
+	g.archive.IsDown, g.archive.WriteLatency = false, 20*time.Millisecond
+	g.awaitCompleteArchive()
+	if status := g.findLeader().replica.Status().Archive; !strings.Contains(status.LastProblem, "corrupt") {
+		t.Errorf("the status is %+v, expected the corruption as its last problem", status)
+	}
+}

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -187,7 +188,7 @@ func (a *archiver) advanceRepair(repairIndex uint64) {
 	switch {
 	case a.snapshots.index >= repairIndex:
 		if a.proposeRepair(wal.RepairNone) && a.record.IsActive {
-			health.lastCause, health.cause = health.cause, ""
+			health.lastCause, health.cause = cmp.Or(health.cause, health.lastCause), "" // The end of a suspension may have moved it.
 		}
 	case a.head.FirstIndex > repairIndex:
 		a.uploadSnapshot()
