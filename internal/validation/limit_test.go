@@ -123,11 +123,30 @@ func TestLimitEndsAlthoughThePathStaysLonger(t *testing.T) {
 			var running sync.WaitGroup
 			overloaded := v.offerOrders(&running, 800, 6*time.Second)
 			n.addedDelay.Store(int64(delay))
-			v.offerOrders(&running, 200, 40*time.Second)
+			v.offerOrders(&running, 200, 70*time.Second)
 			if later := v.offerOrders(&running, 200, 5*time.Second); overloaded.rejected.Load() == 0 || later.rejected.Load() > 0 {
 				t.Errorf("%s more: %d orders are rejected in the overload and %d later, expected some and 0", delay, overloaded.rejected.Load(), later.rejected.Load())
 			}
 			running.Wait()
 		})
 	}
+}
+
+// A backlog that does not grow at first looks like a longer path.
+func TestOverloadAfterASteadyDelayIsLimited(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T) {
+		n := &simulatedNetwork{pipelineDepth: unlimitedDepth, serviceTime: time.Millisecond / 2}
+		v := n.start(t, Config{})
+		time.Sleep(time.Until(n.origin))
+		n.addedDelay.Store(int64(350 * time.Millisecond))
+		var running sync.WaitGroup
+		v.offerOrders(&running, 700, 10*time.Second)
+		v.offerOrders(&running, 1400, 25*time.Second)
+		counts := v.offerOrders(&running, 1400, 2*time.Second)
+		running.Wait()
+		if counts.rejected.Load() == 0 || counts.late.Load() > 0 {
+			t.Errorf("%d orders are rejected and %d late, expected some and 0", counts.rejected.Load(), counts.late.Load())
+		}
+	})
 }

@@ -19,8 +19,8 @@ const (
 	minStartCount, minLimit = 512, 64
 	// A longer path raises the lookups in progress once, within settlingDuration. In an overload they then grow by minBacklogGrowth.
 	settlingDuration, minBacklogGrowth = 750 * time.Millisecond, 1.5
-	// A delay that lasts for baselineDuration without a backlog is no queue of this client, and becomes the baseline.
-	baselineDuration = 5 * time.Second
+	// A delay that lasts for baselineDuration at minLimit becomes the baseline. That outlasts the backlogs of the resolvers' other clients.
+	baselineDuration = 30 * time.Second
 )
 
 // lookupLimit is the number of lookups in progress from which the resolvers can take no new work. Lookups themselves never wait
@@ -79,20 +79,27 @@ func (c *Client) adjustLimit() {
 		}
 		l.maxCount.Store(controller.maxCount)
 		l.admittedCount.Store(0)
+		hasNewBaseline := controller.maxCount > 0 && controller.delayDuration == baselineDuration
 		for _, m := range c.monitors {
-			if controller.delayDuration >= baselineDuration {
+			if hasNewBaseline {
 				m.resetMinLatency()
 			}
 			if controller.maxCount > 0 || controller.delayDuration > 0 {
 				m.requestProbe()
 			}
 		}
-		controller.delayDuration %= baselineDuration
+		if hasNewBaseline {
+			controller.delayDuration = 0
+		}
 	}
 }
 
 func (c *limitController) detectOverload(sample limitSample) {
-	c.delayDuration = extendDuration(c.delayDuration, sample.delay >= 2*targetQueueDelay && sample.hasAnswer && sample.pendingCount >= minStartCount)
+	isDelayed := sample.delay >= 2*targetQueueDelay && sample.pendingCount >= minStartCount
+	if isDelayed && !sample.hasAnswer { // That may be an outage, or a gap between the bursts of an overloaded resolver.
+		return
+	}
+	c.delayDuration = extendDuration(c.delayDuration, isDelayed)
 	if c.delayDuration == settlingDuration {
 		c.settledCount = sample.pendingCount
 	}
@@ -127,8 +134,10 @@ func extendDuration(duration time.Duration, isTrue bool) time.Duration {
 func (c *Client) getQueueDelay() time.Duration {
 	delay := probeTimeout
 	for _, server := range *c.servers.Load() {
+		h := c.monitors[server].getHealth()
+		isBeyondRange := h.latency >= probeTimeout && h.minLatency < probeTimeout
 		// A working resolver is in an outage if it drops most recursions.
-		if h := c.monitors[server].getHealth(); h.state != Working || !h.isInOutage {
+		if !isBeyondRange && (h.state != Working || !h.isInOutage) {
 			delay = min(delay, max(h.latency-h.minLatency, 0))
 		}
 	}

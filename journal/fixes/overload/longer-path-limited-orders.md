@@ -4,9 +4,11 @@
 
 **Cause.** The baseline was the lowest latency since the start. I had tested a resolver that is distant from the start, but none that becomes so. The shards' [window](../../shard-window.md) has a rule for this, which I had read and left out.
 
-**Fix.** The limit starts only if the lookups in progress keep growing, which a longer path does not cause. A delay that lasts for 5 s without that growth, or at the smallest limit, becomes the baseline.
-The tester's script now issues every order. The overload of the first fix gave 213/s, on a machine with five times more work than cores.
+**Fix.** The limit starts only if the lookups in progress keep growing, which a longer path does not cause. A delay that lasts for 30 s at the smallest limit becomes the baseline. The tester's script now issues every order.
 
-**Cost.** Latencies are measured up to 500 ms. So behind a path that is 200 ms or more long, no overload is noticed.
+**The first fix hid overloads.** It also took a delay without that growth for the baseline, after 5 s. Latencies are measured only up to 500 ms, so nothing could exceed the new baseline. On crowded cores the same tester saw the limit never start in 4 of 11 overloads.
+Now only the smallest limit moves the baseline, a latency beyond the range always counts as high, and an interval without an answer no longer restarts the detection. My first test for that, with two clients of one resolver, passed without the change.
 
-**Tests.** `TestLongerPathToTheResolverRejectsNoOrder`, `TestLimitEndsAlthoughThePathStaysLonger`.
+**Cost.** If a path becomes 300 ms longer and the load then rises by half, only 64 lookups may be in progress for 30 s.
+
+**Tests.** `TestLongerPathToTheResolverRejectsNoOrder`, `TestLimitEndsAlthoughThePathStaysLonger`, `TestOverloadAfterASteadyDelayIsLimited`.
