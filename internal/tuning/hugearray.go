@@ -5,8 +5,8 @@ import (
 	"unsafe"
 )
 
-// minMappedBytes is the size from which an HugeArray has a mapping of its own.
-const minMappedBytes = 256 << 10
+// minMappedBytes is the size from which a HugeArray has a mapping of its own. A shard has 256 arrays of counters.
+const minMappedBytes = 16 << 10
 
 // HugeArray contains zeroed elements without pointers. A large one is outside the heap, where it would count twice, because the
 // heap grows by its live size between collections. Items is valid only while the HugeArray is reachable, so a function that
