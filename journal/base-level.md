@@ -40,7 +40,7 @@ The storm's largest replica grew from 640 to 1,549 MiB. **I could not reproduce 
 and its live heap did not grow. In `BenchmarkOrders`, the live heap of three replicas grew from 770 to 921 MB over about 800,000 orders. An [unpaced snapshot](incremental-snapshots.md) adds about 200 MiB, and the queues of the overload remain as a candidate.
 
 In a later run on separate machines, with 3,250 renewals/s on each of three shards for 360 s and no snapshot, the leaders grew from about 500 to 680 MiB. That is 150 bytes a renewal, so **memory is not flat during a storm.**
-The counters and indexes have a record for each renewal until it expires, and the blocks' indexes load as the reads reach their files.
+The counters and indexes have a record for each renewal until it expires, and the blocks' indexes load as the reads reach their files. [Heap profiles](shard-memory.md) later showed that the latter are small.
 
 ## The cost of the fixes since a9db680f
 

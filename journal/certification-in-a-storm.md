@@ -71,4 +71,4 @@ A renewal costs 67 µs less. By the formula, pooled orders at about 1,000/s, who
 
 ## What remains
 - Certification stops for about 3 s when the sequencer's leader is killed, of which the election is 0.85 s. The rest is probably the rollback check and new connections to distant mirrors.
-- The check of a path sometimes aborts an upload to the mirror at 10 Mbit/s, whose full link delays the check's connection. That mirror is outside the quorum.
+- The check of a path sometimes aborts an upload to the mirror at 10 Mbit/s, whose full link delays the check's connection. That was [fixed later](fixes/mirrors/full-link-counted-as-an-outage.md).

@@ -34,3 +34,17 @@ it is offered, so it now keeps its size.
 - An order that waits for the window during an outage is rejected after 4.5 s, instead of 5.5 s.
 - A slow sequencer or mirror quorum does not show in these calls. It is limited only by the backlog's age of 75 s.
 - The window keeps an overloaded shard at 400 ms per call, which makes a client that validates 10 names in turn late.
+
+## Learning the baseline sooner
+A later attempt took a latency that stays within 6% while the window shrinks by 30% for the baseline. Orders on time in 65 s of the model, with Poisson arrivals and a capacity of 200/s:
+
+| Case | Unchanged | With that rule |
+|---|---|---|
+| One frontend at 100/s; every call takes 800 ms | 5,270, and 1,118 rejected | 6,368, and none rejected |
+| The same, but 600 to 1,000 ms | 5,083 | 5,163 |
+| 8 frontends at twice the capacity | **13,432** | **5,845** |
+| 8 frontends at five times | 11,977 | 3,959 |
+
+It helps only if the latency has no noise. And one frontend's share of a queue is too small to move its latency, so under overload the rule takes the queue for the baseline. It was dropped. A fix needs the shard to report how much of a call was queueing, also for its disk.
+
+With 32 frontends on that capacity, both variants delivered at most a third of it, because the smallest windows together exceed it. That is a shard at about 5% of its usual speed.
