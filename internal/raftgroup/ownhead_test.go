@@ -480,6 +480,28 @@ func TestKnownIssueCopiesThatReplaceOneHeadBothServe(t *testing.T) {
 	testutil.ExpectFailure(t, violation, "the group and its copy both serve a new generation")
 }
 
+func TestKnownIssueRetriedAppendStopsTheGroupInAReadOutage(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	// The store gets the create twice, as from an S3 client that has lost the first response.
+	g.archive.InterceptCreate = func(_, name string, deliver func()) bool {
+		if walarchive.IsLogName(name) {
+			deliver()
+			g.archive.InterceptCreate = nil
+		}
+		return false
+	}
+	g.propose(g.findLeader(), "retried")
+	var violation error
+	if !g.RunUntil(time.Minute, func() bool { return slices.Contains(g.members[0].list.commands, "retried") }) {
+		violation = errors.New("the group applies nothing for 1 minute")
+	}
+	testutil.ExpectFailure(t, violation, "the group applies nothing for 1 minute")
+	g.endReadFaults()
+	g.commit(1)
+	g.checkArchiveHasEverything()
+}
+
 func TestRepairThatOutlastsASuspensionKeepsItsCause(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.archive.IsDown = true
