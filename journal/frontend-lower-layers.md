@@ -8,7 +8,7 @@ in 23 s, relative to the unchanged frontend. The variants changed places between
 | Variant | Storm mix | Slow sites | Resident MiB | Decision |
 |---|---|---|---|---|
 | Without [DNS over TCP](dns-stream.md) | 1.030, 1.059, 1.040 | 1.037, 1.077, 1.085 | The same | DNS over TCP stays. |
-| With `Connection: close` in [validations](frontend-packets.md#the-sites-fins) | 0.992, 0.991, 1.000 | 0.983, 1.018, 1.000 | The same | The field stays omitted, which saves 3 packets. On loopback that gains nothing. |
+| With `Connection: close` in [validations](frontend-packets.md#the-sites-fins) | 0.992, 0.991, 1.000 | 0.983, 1.018, 1.000 | The same | Omitting the field saves 3 packets, and gains nothing on loopback. It was [undone](fixes/validation/response-without-a-length-waited.md). |
 | `gc_headroom_mib = 768`, which halves the collections | 1.018, 0.979, 0.986 | 0.959, 1.008, 1.007 | +490 | Not the default |
 | `GODEBUG=gcshrinkstackoff=1` | 0.999, 1.005, 0.998 | 0.974, 0.995, 0.996 | +55 | Not kept |
 

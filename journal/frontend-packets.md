@@ -22,14 +22,14 @@ The first version set the option after every write. On loopback, where a packet 
 ## The sites' FINs
 
 A request with `Connection: close` makes the site send a FIN directly after its response. The CA's reset follows only at the next tick, so a nearby site also repeats that FIN, which is then acknowledged at once.
-A first attempt now omits the field, as curl and browsers do, and a site that keeps the connection open gets the reset alone. A site that closes anyway, such as certbot's own server, sends as many packets as before.
-A response without a length [needs a half-close](fixes/validation/response-without-a-length-waited.md).
+For a time, a first attempt omitted the field, as curl and browsers do, and a site that kept the connection open got the reset alone.
 
 With the generator's sites, which all keep their connections open, a renewal's packets with sites fell from 12.3, 12.4 and 13.3 in three captures to 9.1 in one.
+That [caused three bugs](fixes/validation/response-without-a-length-waited.md) with sites that send no length, so every request has the field again.
 
 ## What is left
 
-With [DNS over TCP](dns-stream.md) too, a renewal has about 38 packets with subscribers, sites and resolvers, instead of 51. The frontend's 4.2 bare acknowledgements in one capture:
+With [DNS over TCP](dns-stream.md) too, a renewal has about 38 packets with subscribers, sites and resolvers, instead of 51 (captured without `Connection: close`, which adds about 3). The frontend's 4.2 bare acknowledgements in one capture:
 
 | Cause | For a renewal | Why it stays |
 |---|---|---|

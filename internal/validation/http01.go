@@ -35,8 +35,6 @@ type httpResponse struct {
 	location string
 	coding   string // Content-Encoding
 	body     string // read only with status 200; at most maxBodySize+1 bytes
-	// isHalfClosed means that the CA has ended its output to make the site end body, which the site may have truncated instead.
-	isHalfClosed bool
 }
 
 // validateHTTP performs http-01 (RFC 8555, Section 8.3; Baseline Requirements, Section 3.2.2.4.19).
@@ -169,25 +167,8 @@ func isNotVisibleASCII(character rune) bool {
 	return character < '!' || character > '~'
 }
 
-// fetchURL repeats a request whose response the site may have truncated. The first response counts only if the site gives no second one.
+// fetchURL sends one GET request on a new connection.
 func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem) {
-	earlierCount := len(c.evidence.Connections)
-	first, firstProblem := c.sendRequest(target, port, false)
-	if !first.isHalfClosed {
-		return first, firstProblem
-	}
-	firstRecord := c.evidence.Connections[earlierCount]
-	c.evidence.Connections = c.evidence.Connections[:earlierCount]
-	second, problem := c.sendRequest(target, port, true)
-	if problem == nil || firstProblem != nil || !c.attempt.isDefinite() {
-		return second, problem
-	}
-	c.evidence.Connections = append(c.evidence.Connections[:earlierCount], firstRecord)
-	return first, nil
-}
-
-// sendRequest sends one GET request on a new connection. asksToClose is for a site that sends no length.
-func (c *check) sendRequest(target *url.URL, port int, asksToClose bool) (httpResponse, *acme.Problem) {
 	host := strings.TrimSuffix(target.Hostname(), ".")
 	conn, problem := c.connect(host, port)
 	if problem != nil {
@@ -201,10 +182,6 @@ func (c *check) sendRequest(target *url.URL, port int, asksToClose bool) (httpRe
 	c.evidence.Connections = append(c.evidence.Connections, record)
 
 	var stream net.Conn = conn
-	var closer halfCloser
-	if !asksToClose {
-		closer, _ = conn.Conn.(halfCloser)
-	}
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
 		client, err := c.startTLS(conn, host)
@@ -212,44 +189,35 @@ func (c *check) sendRequest(target *url.URL, port int, asksToClose bool) (httpRe
 			return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 		}
 		defer client.Close()
-		stream, closer = client, nil
+		stream = client
 	}
-	response, err := c.exchangeHTTP(stream, closer, target)
-	if err != nil { // After a timeout, the retry asks the site to close.
-		return httpResponse{isHalfClosed: response.isHalfClosed && !isTimeout(err)}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
+	response, err := c.exchangeHTTP(stream, target)
+	if err != nil {
+		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 	}
 	return response, nil
 }
 
-type halfCloser interface{ CloseWrite() error }
-
 // exchangeHTTP requires a target that url.Parse accepted, which excludes control characters.
-//
-// The first attempt leaves the closing to the CA, whose reset takes fewer packets than the site's FIN before it (journal/frontend-packets.md).
-// A site that then sends no length may wait for another request, so closer ends the output. Without a closer, the request asks the site to close.
-func (c *check) exchangeHTTP(stream io.ReadWriter, closer halfCloser, target *url.URL) (httpResponse, error) {
-	var connectionField string
-	if closer == nil || c.isRetry || time.Until(c.deadline) < c.config.ResponseTimeout+minStepTimeout { // A timeout would leave no time for a retry.
-		connectionField, closer = "Connection: close\r\n", nil
-	}
+// Without Connection: close, a site that sends no length would not end its body (journal/fixes/validation/response-without-a-length-waited.md).
+func (v *Validator) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
 	request := "GET " + target.RequestURI() + " HTTP/1.1\r\nHost: " + target.Host +
-		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\n" + connectionField + "\r\n"
+		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\nConnection: close\r\n\r\n"
 	if _, err := io.WriteString(stream, request); err != nil {
 		return httpResponse{}, err
 	}
 	limited := &io.LimitedReader{R: stream, N: maxResponseSize}
-	reader := c.readers.Get().(*bufio.Reader)
-	defer c.readers.Put(reader)
+	reader := v.readers.Get().(*bufio.Reader)
+	defer v.readers.Put(reader)
 	reader.Reset(limited)
-	response, err := readResponse(reader, closer)
+	response, err := readResponse(reader)
 	if limited.N == 0 {
 		return httpResponse{}, fmt.Errorf("the response has more than %d bytes", maxResponseSize)
 	}
 	return response, err
 }
 
-// readResponse uses closer, unless that is nil, for a body that ends with the connection (RFC 9112, Section 6.3).
-func readResponse(reader *bufio.Reader, closer halfCloser) (httpResponse, error) {
+func readResponse(reader *bufio.Reader) (httpResponse, error) {
 	for {
 		response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // The caller closes the connection.
 		if err != nil {
@@ -264,9 +232,6 @@ func readResponse(reader *bufio.Reader, closer halfCloser) (httpResponse, error)
 		}
 		if result.status != http.StatusOK {
 			return result, nil
-		}
-		if closer != nil && response.ContentLength < 0 && len(response.TransferEncoding) == 0 {
-			result.isHalfClosed = closer.CloseWrite() == nil
 		}
 		body, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize+1))
 		result.body, result.coding = string(body), response.Header.Get("Content-Encoding")

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -207,62 +206,38 @@ func TestHTTPTimeout(t *testing.T) {
 	checkProblem(t, problem, acme.Connection, "timeout")
 }
 
-func TestOnlyALastHTTPAttemptAsksTheSiteToClose(t *testing.T) {
-	for retryPeriod, expected := range map[time.Duration]string{DefaultRetryPeriod: "[false true]", minStepTimeout: "[true]"} {
-		simulate(t, func(t *testing.T) {
-			closeRequests := make(chan bool, 10)
-			n := &simulatedNetwork{getResponse: func(_ netip.AddrPort, request *http.Request) string {
-				closeRequests <- request.Close
-				if request.Close {
-					return formatResponse(http.StatusOK, testKeyAuthorization)
-				}
-				return "HTTP/1.1 200 OK\r\n\r\n" + testKeyAuthorization // The connection stays open.
-			}}
-			problem, _ := n.start(t, Config{RetryPeriod: retryPeriod}).runCheck(n, methodHTTP, "a.test")
-			checkProblem(t, problem, "", "")
-			var actual []bool
-			for len(closeRequests) > 0 {
-				actual = append(actual, <-closeRequests)
-			}
-			if fmt.Sprint(actual) != expected {
-				t.Errorf("retry period %s: the requests have Connection: close %v, expected %s", retryPeriod, actual, expected)
-			}
-		})
-	}
-}
-
-// The site closes on request or at the end of its input, and then omits the rest of its body. After a timeout the CA would reset the connection instead.
-func TestHTTPResponseWithoutALengthNeedsNoTimeout(t *testing.T) {
+// The site serves one request. Without Connection: close, it omits the rest of its body and waits for the end of its input.
+func TestHTTPResponseWithoutALengthNeedsOneRequest(t *testing.T) {
 	for name, test := range map[string]struct {
 		start, rest string
-		// servesOnce makes the site close further connections without a response.
-		servesOnce bool
-		expected   acme.ProblemType
+		expected    acme.ProblemType
 	}{
-		"complete":       {start: testKeyAuthorization},
-		"truncated":      {start: testKeyAuthorization[:10], rest: testKeyAuthorization[10:]},
-		"later text":     {start: testKeyAuthorization, rest: "x", expected: acme.Unauthorized},
-		"one connection": {start: testKeyAuthorization, servesOnce: true},
+		"one part":   {start: testKeyAuthorization},
+		"two parts":  {start: testKeyAuthorization[:10], rest: testKeyAuthorization[10:]},
+		"later text": {start: testKeyAuthorization, rest: "x", expected: acme.Unauthorized},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var requestCount, halfCloseCount atomic.Int64
+			var requestCount atomic.Int64
 			port := serveConnections(t, func(conn net.Conn) {
 				request, err := http.ReadRequest(bufio.NewReader(conn))
-				if err != nil || requestCount.Add(1) > 1 && test.servesOnce {
+				if err != nil {
+					return
+				}
+				if requestCount.Add(1) > 1 {
+					_, _ = io.WriteString(conn, formatResponse(http.StatusNotFound, ""))
 					return
 				}
 				_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n"+test.start)
 				if request.Close {
 					_, _ = io.WriteString(conn, test.rest)
-				} else if _, err := io.Copy(io.Discard, conn); err == nil {
-					halfCloseCount.Add(1)
+				} else {
+					_, _ = io.Copy(io.Discard, conn)
 				}
 			})
-			fixture := newFixture(t, Config{HTTPPort: port, RetryPeriod: DefaultRetryPeriod})
-			encoded, problem := fixture.validate(acme.ChallengeHTTP01, "a.test")
+			_, problem := newFixture(t, Config{HTTPPort: port, RetryPeriod: DefaultRetryPeriod}).validate(acme.ChallengeHTTP01, "a.test")
 			checkProblem(t, problem, test.expected, "")
-			if connections := mustDecodeEvidence(t, encoded).Connections; halfCloseCount.Load() != 1 || len(connections) != 1 {
-				t.Errorf("%d connections were half-closed, and the evidence has %+v, expected one of each", halfCloseCount.Load(), connections)
+			if count := requestCount.Load(); count != 1 {
+				t.Errorf("the site got %d requests, expected 1", count)
 			}
 		})
 	}

@@ -156,7 +156,7 @@ func (n *simulatedNetwork) dialSite(_ context.Context, address netip.AddrPort, t
 			time.Sleep(roundTripTime)
 			client, server := net.Pipe()
 			go n.serveSite(&siteConn{Conn: server, network: n, address: address, openTime: time.Now()})
-			return pipeClient{client}, nil
+			return client, nil
 		case !errors.Is(f.dialErr, os.ErrDeadlineExceeded):
 			return nil, f.dialErr
 		}
@@ -165,11 +165,6 @@ func (n *simulatedNetwork) dialSite(_ context.Context, address netip.AddrPort, t
 	time.Sleep(time.Until(deadline))
 	return nil, os.ErrDeadlineExceeded
 }
-
-// pipeClient is the CA's end of a connection to a site, which ignores the end of its input.
-type pipeClient struct{ net.Conn }
-
-func (pipeClient) CloseWrite() error { return nil }
 
 // siteConn is the site's end of a connection, which never recovers from a fault.
 type siteConn struct {
