@@ -100,11 +100,12 @@ func (a *archiver) hasOtherObject(ctx context.Context, number uint64) (bool, err
 	return root != a.segments.getRoots()[number], nil
 }
 
-// deniesOnlyMissingObjects reports whether the archive permits reads, but not listings. lowerArchivedCount has then created its record.
+// deniesOnlyMissingObjects reports whether the archive permits reads, but not listings.
 func (a *archiver) deniesOnlyMissingObjects(ctx context.Context) bool {
 	const unusedName = "unused"
 	archive := a.segments.files.archive
-	return errors.Is(archive.ReadAt(unusedName, make([]byte, 1), 0), fs.ErrPermission) && archive.Probe(ctx, minimumObjectName) == nil
+	return errors.Is(archive.ReadAt(unusedName, make([]byte, 1), 0), fs.ErrPermission) &&
+		(archive.Probe(ctx, minimumObjectName) == nil || a.checkReads(ctx) == nil)
 }
 
 // IsRootArchived reports whether Root may wait for the archive at size.

@@ -91,8 +91,8 @@ func (a *archiver) writeArchivedCount(ctx context.Context, count uint64) error {
 }
 
 // lowerArchivedCount precedes the upload of segment number, which an earlier store of the node may have pruned under another policy.
-// The disk needs the upload, so a record that alone cannot be read is replaced by what this store has pruned itself. During an outage of
-// all reads it stays: on an old disk it is the only evidence that the missing segments are pruned.
+// The disk needs the upload, so a record that alone cannot be read is replaced by what this store has pruned itself. It stays if the
+// first segment is offloaded: the store has lowered it for that upload, and on an old disk it is the only evidence of later pruning.
 func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error {
 	recordedCount, err := a.readArchivedCount()
 	if err != nil {
@@ -102,7 +102,11 @@ func (a *archiver) lowerArchivedCount(ctx context.Context, number uint64) error 
 		recordedCount, err = a.readArchivedCount() // An outage may have ended since the first read.
 	}
 	if err != nil {
-		if number, _ = a.segments.getSealedRange(); number <= a.segments.retention.get().firstStoredSegment {
+		number, _ = a.segments.getSealedRange()
+		if errors.Is(a.segments.files.readLocal(number, make([]byte, 1), 0), fs.ErrNotExist) {
+			return nil
+		}
+		if number <= a.segments.retention.get().firstStoredSegment {
 			number = 0
 		}
 	} else if recordedCount <= number {

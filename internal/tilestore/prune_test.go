@@ -299,6 +299,36 @@ func TestOutageOfReadsKeepsTheArchivedMinimumForAnOldDisk(t *testing.T) {
 	}
 }
 
+func TestOldDiskKeepsAnArchivedMinimumThatItCannotRead(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	options, objects := getArchiveOptions(fs)
+	archive := &unreadableArchive{memoryArchive: objects}
+	options.Archive = archive
+	store := createStore(t, options, newReferenceLog(5*testSegmentSize))
+	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0, 4*testSegmentSize+1), store.segments.files.syncDirectory()))
+	options.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+	testutil.RequireNoError(t, store.Prune(t.Context(), 3*testSegmentSize))
+	restored := openStore(t, options)
+	requireLocalSegments(t, restored, 4)
+	archive.isFailing = true
+	testutil.RequireNoError(t, restored.Offload(t.Context(), 0))
+	archive.isFailing = false
+	requireLocalSegments(t, restored)
+	if index := testutil.Must(restored.FindArchivedMinimum()); index != 3*testSegmentSize {
+		t.Errorf("%d segments count as pruned, expected 3", index/testSegmentSize)
+	}
+}
+
+func TestOffloadToAnEmptiedArchiveNeedsNoPermissionToList(t *testing.T) {
+	options, archive := getArchiveOptions(vfs.NewMem())
+	options.Archive = unlistableArchive{archive}
+	store := createStore(t, options, newReferenceLog(2*testSegmentSize))
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0, testSegmentSize+1))
+	clear(archive.objects)
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0, testSegmentSize))
+	requireLocalSegments(t, store)
+}
+
 func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {
 	for minimumIndex, expected := range map[uint64]error{0: nil, testSegmentSize: ErrCorrupt} {
 		options := getTestOptions(vfs.NewMem())

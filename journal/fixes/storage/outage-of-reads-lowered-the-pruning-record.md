@@ -8,8 +8,11 @@ with 0, and from then on took three pruned segments for corrupt ones that no pee
 **Fix.** After a failed read, the node writes the object `probe` and reads it back. It replaces the record only if that succeeds and a second read of the record fails. Otherwise the offload fails, as
 the read-back of its first segment would have. The tester's script passes.
 
-**Rejected.** Reading an unused name instead: a bucket that denies all reads looks like one without the permission to list.
+Intermittent failures could still pass that check. So the node now also keeps an unreadable record whenever its first segment is offloaded, and uploads all the same. It lowered the record
+before that segment's upload, so a higher value can only be its own later pruning. With the first segment on the disk, the record is no evidence for anything.
 
-**Limit.** An old disk still lowers a record that alone is unreadable, or whose reads fail just before and after a successful probe.
+**Rejected.** Failing the offload in that case: one unreadable object would fill the disk. Reading an unused name instead: a bucket that denies all reads looks like one without the permission to list.
 
-**Test.** `TestOutageOfReadsKeepsTheArchivedMinimumForAnOldDisk`.
+**Limit.** An old disk can then upload segments that the kept record covers. If the bucket loses the first of them, it is pruned once more instead of repaired.
+
+**Tests.** `TestOutageOfReadsKeepsTheArchivedMinimumForAnOldDisk`, `TestOldDiskKeepsAnArchivedMinimumThatItCannotRead`, `TestOffloadToAnEmptiedArchiveNeedsNoPermissionToList`.
