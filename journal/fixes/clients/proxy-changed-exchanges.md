@@ -13,4 +13,9 @@ The cases come from public bug reports about other proxies.
 
 An early response costs the connection, and a stalled client is closed up to an eighth of the timeout later. An upstream that completes its
 response ends the upload, as Go's transport does for every client. In a later test, such an upstream got 10,000 of 100,000 bytes and then a read error,
-while the client got its 202. RFC 9110, Section 7.5, recommends sending the rest, which would need another transport. That was not attempted.
+while the client got its 202.
+
+That stays, as a documented deviation from a recommendation. RFC 9110, Section 7.5, says that a client SHOULD continue sending unless it is told otherwise, and RFC 9112, Section 9.5, that it SHOULD stop if the
+server rejects the body and closes the connection. Neither is a MUST. The upstream sees an incomplete message, never a shorter complete one, and a success that it reports before it has read the body cannot
+confirm that body. It gets the whole upload if it ends its response afterwards. Sending the rest would need an HTTP/1.1 client of our own in place of `http.Transport`, with its own connection reuse and
+message framing. That was not attempted, because a mistake there would affect every request.
