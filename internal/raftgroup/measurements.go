@@ -26,6 +26,10 @@ type measurements struct {
 	writeCount int
 	writeTime  time.Duration
 
+	// replyDelay is how late half of the clients get the replies. retainedReplyDelay lasts for retention from retentionStart.
+	replyDelay, retainedReplyDelay time.Duration
+	retention, retentionStart      time.Duration
+
 	starvation leadership.Starvation
 	// pause is the time by which the last tick was late because the process did not run.
 	pause time.Duration
@@ -41,6 +45,27 @@ type machineTimes struct{ readTime, busyTime, stealTime time.Duration }
 
 // machineReadInterval is the time between two calls of Config.ReadMachineTimes while the group is busy.
 const machineReadInterval = time.Second
+
+// A replica keeps the reply delay with which it transferred the leadership for minRetention, doubled for each recurrence.
+const (
+	minRetention = time.Minute
+	maxRetention = 16 * time.Minute
+)
+
+// retainReplyDelay keeps the leadership from returning at once: a follower sends too little to notice that its link is still congested.
+func (m *measurements) retainReplyDelay() {
+	now := m.session.config.Loop.Monotonic()
+	if m.replyDelay == 0 {
+		return
+	}
+	if now > m.retentionStart+m.retention+maxRetention {
+		m.retention = 0
+	}
+	m.retainedReplyDelay, m.retentionStart = m.replyDelay, now
+	m.retention = min(max(2*m.retention, minRetention), maxRetention)
+}
+
+func (m *measurements) isRetainingReplyDelay() bool { return m.retainedReplyDelay > 0 }
 
 func (m *measurements) tick() {
 	s := m.session
@@ -68,7 +93,11 @@ func (m *measurements) tick() {
 		m.machineReadTime = now
 		m.measureSteal()
 	}
-	m.clientCount, m.latency = s.replica.probes.countClients(now), m.estimateLatency()
+	m.clientCount, m.replyDelay = s.replica.probes.measureClients(now)
+	if now >= m.retentionStart+m.retention {
+		m.retainedReplyDelay = 0
+	}
+	m.latency = m.estimateLatency()
 	m.isMissingQuorum = needsFollowers && !s.voters.isMajority(1+len(s.voters.listVotingPeers())-m.countUnreachablePeers())
 }
 
@@ -128,8 +157,8 @@ func (m *measurements) probePeers() {
 	}
 }
 
-// estimateLatency returns the sum of the durations of a log write, a round trip to a quorum and a pause of the process, or 0 if the
-// round trips are not known.
+// estimateLatency returns the sum of the durations of a log write, a round trip to a quorum, a pause of the process and the reply delay,
+// or 0 if the round trips are not known.
 func (m *measurements) estimateLatency() time.Duration {
 	s := m.session
 	roundTrips := append(make([]time.Duration, 0, 5), 0) // The replica is part of the quorum.
@@ -140,5 +169,5 @@ func (m *measurements) estimateLatency() time.Duration {
 		roundTrips = append(roundTrips, slices.Min(s.transport.links[id].roundTrips)) // Only a lasting delay counts.
 	}
 	slices.Sort(roundTrips)
-	return m.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2] + m.starvation.PauseDelay
+	return m.writeLatencies.GetMean() + roundTrips[len(roundTrips)/2] + m.starvation.PauseDelay + max(m.replyDelay, m.retainedReplyDelay)
 }

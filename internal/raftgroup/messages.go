@@ -156,6 +156,8 @@ type probeRequest struct {
 	Client string
 	// Interval is the time until the client's next probe.
 	Interval time.Duration
+	// ReplyDelay is the round trip of the client's last probe of this replica if that was an outlier, and otherwise 0.
+	ReplyDelay time.Duration
 }
 
 type probeReply struct {

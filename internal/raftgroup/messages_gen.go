@@ -1348,10 +1348,11 @@ func (z probeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z probeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendDuration(o, z.Interval)
+	o = msgp.AppendDuration(o, z.ReplyDelay)
 	return
 }
 
@@ -1380,6 +1381,14 @@ func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReplyDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplyDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1394,7 +1403,7 @@ func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z probeRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

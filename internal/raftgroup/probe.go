@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,10 @@ const (
 	// A group is busy for busyTime after entries were applied in two ticks at most maxBusyGap apart.
 	busyTime   = 5 * time.Second
 	maxBusyGap = 2 * time.Second
+	// A round trip is an outlier from minReplyDelay, and from outlierFactor times the delays that are common to all replicas.
+	// Load causes smaller ones (journal/fixes/replication/congested-leader-kept-leading.md).
+	minReplyDelay = 300 * time.Millisecond
+	outlierFactor = 10
 )
 
 // GetProbeInterval returns the interval at which the owner must check what it reports as CauseDependency.
@@ -39,9 +44,12 @@ type probeServer struct {
 	busyDeadline atomic.Int64 // the monotonic time until which the group counts as busy
 
 	mutex sync.Mutex
-	// clientDeadlines has the nodes whose probes arrive, each with the time at which its next one is overdue.
-	clientDeadlines map[string]time.Duration
+	// clients has the nodes whose probes arrive.
+	clients map[string]probeClient
 }
+
+// probeClient has the time at which a node's next probe is overdue, and its last probeRequest.ReplyDelay.
+type probeClient struct{ deadline, replyDelay time.Duration }
 
 func (p *probeServer) markBusy(now time.Duration) { p.busyDeadline.Store(int64(now + busyTime)) }
 
@@ -54,18 +62,29 @@ func (p *probeServer) handleProbe(request *probeRequest, reply func(*probeReply,
 	r := p.replica
 	if request.Client != "" {
 		p.mutex.Lock()
-		p.clientDeadlines[request.Client] = r.config.Loop.Monotonic() + min(request.Interval, idleProbeInterval) + callTimeout
+		deadline := r.config.Loop.Monotonic() + min(request.Interval, idleProbeInterval) + callTimeout
+		p.clients[request.Client] = probeClient{deadline: deadline, replyDelay: min(request.ReplyDelay, callTimeout)}
 		p.mutex.Unlock()
 	}
 	reply(&probeReply{Leader: r.Status().Leader, Interval: r.GetProbeInterval()}, nil)
 }
 
-// countClients returns the number of nodes whose next probe is not overdue.
-func (p *probeServer) countClients(now time.Duration) int {
+// measureClients returns the number of nodes whose next probe is not overdue, and the reply delay that at least half of them report.
+func (p *probeServer) measureClients(now time.Duration) (clientCount int, replyDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	maps.DeleteFunc(p.clientDeadlines, func(_ string, deadline time.Duration) bool { return deadline < now })
-	return len(p.clientDeadlines)
+	maps.DeleteFunc(p.clients, func(_ string, client probeClient) bool { return client.deadline < now })
+	var delays []time.Duration
+	for _, client := range p.clients {
+		if client.replyDelay > 0 {
+			delays = append(delays, client.replyDelay)
+		}
+	}
+	if halfCount := max((len(p.clients)+1)/2, 1); len(delays) >= halfCount {
+		slices.Sort(delays)
+		replyDelay = delays[len(delays)-halfCount]
+	}
+	return len(p.clients), replyDelay
 }
 
 // Prober shows replicas that a client node reaches them, so that a leader transfers leadership to a follower that
@@ -85,11 +104,16 @@ type Prober struct {
 	countGroups func() int
 	// interval is the time from the next round to the one after it.
 	interval time.Duration
+	// dueTime is when the next round should start, and timerDelays is how late the last ones did.
+	dueTime     time.Duration
+	timerDelays leadership.Samples
+	// roundTrips is from the last complete round, in the order of ListReplicas.
+	roundTrips []time.Duration
 }
 
 // Start probes until the loop stops. It may be called from any goroutine.
 func (p *Prober) Start() {
-	p.interval = ProbeInterval
+	p.interval, p.dueTime = ProbeInterval, p.Loop.Monotonic()
 	p.Loop.Post(p.startRound)
 }
 
@@ -99,8 +123,12 @@ func (p *Prober) startRound() {
 	if p.IsAligned {
 		delay += timeutil.UntilMultiple(time.Duration(p.Loop.Now().UnixNano()), ProbeInterval) - ProbeInterval
 	}
+	startTime := p.Loop.Monotonic()
+	p.timerDelays.Add(startTime - p.dueTime)
+	p.dueTime = startTime + delay
 	p.Loop.After(delay, p.startRound)
 	replicas := p.ListReplicas()
+	roundTrips := make([]time.Duration, len(replicas))
 	awaitedCount, hasLeader, interval := len(replicas), false, idleProbeInterval
 	missingLeaderCount := 1
 	if p.countGroups != nil {
@@ -120,18 +148,36 @@ func (p *Prober) startRound() {
 			p.onRound(hasLeader)
 		}
 		if awaitedCount == 0 {
-			p.interval = interval
+			p.interval, p.roundTrips = interval, roundTrips
 			if !hasLeader {
 				p.interval = ProbeInterval
 			}
 		}
 	}
-	request := &probeRequest{Client: p.Client, Interval: p.interval}
-	for _, replica := range replicas {
+	replyDelays := p.listReplyDelays(len(replicas))
+	for i, replica := range replicas {
+		request := &probeRequest{Client: p.Client, Interval: p.interval, ReplyDelay: replyDelays[i]}
 		methodProbe.Go(replica, request, callTimeout, func(reply *probeReply, err error) {
+			roundTrips[i] = p.Loop.Monotonic() - startTime
 			p.Loop.Post(func() { countReply(reply, err) })
 		})
 	}
+}
+
+// listReplyDelays returns each replica's probeRequest.ReplyDelay. Most replicas are followers, whose connections are idle, so
+// the median round trip shows this node's own link. Its late timers show a shortage of CPU time, which delays busy connections most.
+func (p *Prober) listReplyDelays(replicaCount int) []time.Duration {
+	delays := make([]time.Duration, replicaCount)
+	if replicaCount == 0 || len(p.roundTrips) != replicaCount {
+		return delays
+	}
+	commonDelay := max(slices.Sorted(slices.Values(p.roundTrips))[replicaCount/2], slices.Max(p.timerDelays))
+	for i, roundTrip := range p.roundTrips {
+		if roundTrip >= max(minReplyDelay, outlierFactor*commonDelay) {
+			delays[i] = roundTrip
+		}
+	}
+	return delays
 }
 
 // probeDependency keeps the replica ineligible while it reaches no leader among Config.ListDependency.

@@ -31,9 +31,7 @@ func serveLeaderProbes(p *simenv.Process) func() {
 func startProbedGroup(t *testing.T, replicaCount int) probedGroup {
 	g := probedGroup{testGroup: newTestGroup(t, replicaCount)}
 	g.retainedLogBytes = 1 << 20
-	var names []string
 	for i, member := range g.members {
-		names = append(names, member.Name)
 		member.configure = func(config *Config) {
 			config.Preferred, config.Limits.SegmentBytes = i == 0, 1<<20
 			config.ListDependency = func() []rpc.Caller { return []rpc.Caller{config.Loop.(*simenv.Process).Dial(dependencyName)} }
@@ -41,20 +39,8 @@ func startProbedGroup(t *testing.T, replicaCount int) probedGroup {
 	}
 	g.dependency = g.AddMachine(dependencyName, rpc.RoleSequencer, serveLeaderProbes)
 	g.dependency.Start()
-	for i := range 2 {
-		name := fmt.Sprint("client-", i+1)
-		g.clients = append(g.clients, g.AddMachine(name, rpc.RoleFrontend, func(p *simenv.Process) func() {
-			peers := p.DialGroup(names)
-			prober := &Prober{Loop: p, Client: name, ListReplicas: func() (replicas []rpc.Caller) {
-				for _, id := range slices.Sorted(maps.Keys(peers)) {
-					replicas = append(replicas, peers[id])
-				}
-				return replicas
-			}}
-			prober.Start()
-			return nil
-		}))
-		g.clients[i].Start()
+	for range 2 {
+		g.addClient(0)
 	}
 	g.startAll()
 	g.countLeaderChanges(20 * time.Second)
@@ -62,6 +48,38 @@ func startProbedGroup(t *testing.T, replicaCount int) probedGroup {
 		t.Fatal("the preferred replica does not lead")
 	}
 	return g
+}
+
+// lateLoop fires each timer late by timerDelay.
+type lateLoop struct {
+	*simenv.Process
+	timerDelay time.Duration
+}
+
+func (l lateLoop) After(delay time.Duration, callback func()) (cancel func()) {
+	return l.Process.After(delay+l.timerDelay, callback)
+}
+
+// addClient starts a node that probes all members, and whose timers are late by timerDelay.
+func (g *probedGroup) addClient(timerDelay time.Duration) {
+	var names []string
+	for _, member := range g.members {
+		names = append(names, member.Name)
+	}
+	name := fmt.Sprint("client-", len(g.clients)+1)
+	client := g.AddMachine(name, rpc.RoleFrontend, func(p *simenv.Process) func() {
+		peers := p.DialGroup(names)
+		prober := &Prober{Loop: lateLoop{p, timerDelay}, Client: name, ListReplicas: func() (replicas []rpc.Caller) {
+			for _, id := range slices.Sorted(maps.Keys(peers)) {
+				replicas = append(replicas, peers[id])
+			}
+			return replicas
+		}}
+		prober.Start()
+		return nil
+	})
+	g.clients = append(g.clients, client)
+	client.Start()
 }
 
 // countLeaderChanges proposes 4 commands a second for duration, and returns the number of new terms.

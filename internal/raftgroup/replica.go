@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -78,7 +77,7 @@ func Start(config Config) (*Replica, error) {
 	r := &Replica{config: config.applyDefaults(), status: Status{Reason: reasonOpening}}
 	r.peers = peerSet{replica: r, config: &r.config}
 	r.peers.sortIDs()
-	r.probes = probeServer{replica: r, clientDeadlines: make(map[string]time.Duration)}
+	r.probes = probeServer{replica: r, clients: make(map[string]probeClient)}
 	r.recovery.replica = r
 	r.discarder.replica = r
 	r.ineligibility.logger = config.Logger

@@ -47,8 +47,9 @@ func (t *transferController) tick() {
 	default:
 		s.config.Logger.Warn("handing over to a more eligible replica", "replica", target.ID, "ineligibility", selected.Ineligibility.String(),
 			"causes", own.Causes, "client_count", own.ClientCount, "target_client_count", target.Eligibility.ClientCount,
-			"latency", own.Latency, "target_latency", target.Eligibility.Latency,
+			"latency", own.Latency, "target_latency", target.Eligibility.Latency, "reply_delay", s.measurements.replyDelay,
 			"loop_delay", own.LoopDelay, "steal_percent", own.StealPercent, "target_steal_percent", target.Eligibility.StealPercent)
+		s.measurements.retainReplyDelay()
 	}
 	t.drainAndTransferTo(selected.Target.ID)
 }

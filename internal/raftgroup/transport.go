@@ -150,7 +150,7 @@ func (t *transport) flushOutbox(isReady bool) {
 			continue
 		}
 		status := &peerStatus{
-			Preferred: s.config.Preferred && isReady && s.replica.ineligibility.causes == 0, Eligibility: s.transfer.getEligibility(), IsReady: isReady,
+			Preferred: s.config.Preferred && !s.measurements.isRetainingReplyDelay() && isReady && s.replica.ineligibility.causes == 0, Eligibility: s.transfer.getEligibility(), IsReady: isReady,
 			BackoffCount: s.transfer.policy.BackoffCount, LatencyBackoffCount: s.transfer.policy.LatencyBackoffCount, TargetCount: s.replica.peers.getTargetCount(),
 		}
 		if s.leaderTerm != 0 {
