@@ -56,8 +56,7 @@ type leader struct {
 	drainDeadline, abandonDeadline time.Duration
 	// outageTime is the last monotonic time at which the leader was known to be unable to certify.
 	outageTime time.Duration
-	// hasRecentQuorum means that a quorum of mirrors has responded to a probe within maxQuorumAge, or is receiving data.
-	hasRecentQuorum bool
+	saturation linkSaturation
 
 	recordTask, deferredTask, haltStartTask leadertask.Task
 }
@@ -195,13 +194,15 @@ func (l *leader) getLastRound(logNumber uint16) *round {
 
 // detectOutage takes the probes of Config.Mirrors.
 func (l *leader) detectOutage(probes []*mirrorclient.Probe) {
-	recent, responding := make([]bool, len(probes)), make([]bool, len(probes))
+	idle, responding := make([]bool, len(probes)), make([]bool, len(probes))
 	for i, probe := range probes {
-		recent[i] = probe.HasSucceededWithin(maxQuorumAge) || probe.IsLinkBusy()
-		responding[i] = recent[i] || probe.Err() == nil
+		isLinkBusy := probe.IsLinkBusy()
+		responding[i] = isLinkBusy || probe.HasSucceededWithin(maxQuorumAge) || probe.Err() == nil
+		idle[i] = responding[i] && !isLinkBusy
 	}
-	l.hasRecentQuorum = l.config.canCertify(recent, l.loop.Now())
-	if l.getPhase() != phaseServing || !l.config.canCertify(responding, l.loop.Now()) || l.isBlockedByMirrorErrors() {
+	hasQuorum := l.config.canCertify(responding, l.loop.Now())
+	l.saturation.recordSample(hasQuorum && !l.config.canCertify(idle, l.loop.Now()), l.loop.Monotonic())
+	if l.getPhase() != phaseServing || !hasQuorum || l.isBlockedByMirrorErrors() {
 		l.outageTime = l.loop.Monotonic()
 	}
 }
@@ -209,10 +210,7 @@ func (l *leader) detectOutage(probes []*mirrorclient.Probe) {
 func (l *leader) getTimeSinceOutage() time.Duration { return l.loop.Monotonic() - l.outageTime }
 
 func (l *leader) getBusyTime() time.Duration {
-	if !l.hasRecentQuorum {
-		return 0
-	}
-	return l.getTimeSinceOutage()
+	return min(l.saturation.getDuration(), l.getTimeSinceOutage())
 }
 
 // isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, has no quorum because requests to mirrors fail.

@@ -20,7 +20,38 @@ const (
 	maxStallPenalty = 16 * time.Minute
 	// maxQuorumAge exceeds the time between two responses to the probes of a busy group.
 	maxQuorumAge = 2 * raftgroup.ProbeInterval
+	// minSaturationTime exceeds both the time for which a probe is in flight and the gap between the uploads of two rounds.
+	minSaturationTime = time.Second
 )
+
+// linkSaturation measures how long rounds have been waiting for the links to the mirrors. Only that proves a busy log:
+// a mirror with a stalled disk answers probes too. All times are monotonic.
+type linkSaturation struct {
+	// saturatedTime and unsaturatedTime are those of the last sample of each kind.
+	saturatedTime, unsaturatedTime time.Duration
+	// startTime is minSaturationTime before the end of the last longer period without a saturated sample.
+	startTime time.Duration
+}
+
+// recordSample takes whether each quorum of responding mirrors includes one with data in flight.
+func (s *linkSaturation) recordSample(isSaturated bool, now time.Duration) {
+	if isSaturated {
+		s.saturatedTime = now
+		return
+	}
+	s.unsaturatedTime = now
+	if now-s.saturatedTime > minSaturationTime {
+		s.startTime = now - minSaturationTime
+	}
+}
+
+// getDuration returns 0 unless all samples of the last minSaturationTime were saturated.
+func (s *linkSaturation) getDuration() time.Duration {
+	if s.saturatedTime-s.unsaturatedTime < minSaturationTime {
+		return 0
+	}
+	return s.saturatedTime - s.startTime
+}
 
 // stallDetector finds a leader whose uploads fail although its probes succeed. Followers upload nothing, so only another
 // leader can show whether the replica or the mirrors are at fault. In the latter case all replicas become ineligible in turn, and

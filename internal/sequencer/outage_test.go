@@ -14,20 +14,22 @@ func TestRepliesReportTheLastOutageOfTheMirrors(t *testing.T) {
 		replica.GetSequencer().StartMirrorMonitor()
 	}
 	shard.Issue(1)
-	waitForBusyTime := func(description string, isExpected func(busyTime time.Duration) bool) {
+	waitForTimeSinceOutage := func(description string, isExpected func(time.Duration) bool) {
 		cluster.WaitUntil(description, func() bool {
-			reply, err := sequencerapi.Submit.Call(shard.Sequencer, &sequencerapi.Run{FirstSequence: 1}, sequencertest.Timeout)
-			return err == nil && isExpected(reply.BusyTime)
+			reply, err := sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{}, sequencertest.Timeout)
+			return err == nil && isExpected(reply.TimeSinceOutage)
 		})
 	}
-	waitForBusyTime("a run finds a quorum", func(busyTime time.Duration) bool { return busyTime > 0 })
+	waitForTimeSinceOutage("the leader has a quorum", func(duration time.Duration) bool { return duration > time.Second })
+	// Mirrors with stalled disks answer probes too.
+	cluster.WaitUntil("a run finds that no link is saturated", func() bool {
+		reply, err := sequencerapi.Submit.Call(shard.Sequencer, &sequencerapi.Run{FirstSequence: 1}, sequencertest.Timeout)
+		return err == nil && reply.BusyTime == 0
+	})
 
 	stopTime := time.Now()
 	sequencertest.StopNodes(cluster.Mirrors[:3]...)
-	cluster.WaitUntil("the outage is reported", func() bool {
-		reply, err := sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{}, sequencertest.Timeout)
-		return err == nil && reply.TimeSinceOutage < time.Since(stopTime)
-	})
+	waitForTimeSinceOutage("the outage is reported", func(duration time.Duration) bool { return duration < time.Since(stopTime) })
 	sequencertest.StartNodes(cluster.Mirrors[:3]...)
-	waitForBusyTime("the busy time starts after the outage", func(busyTime time.Duration) bool { return busyTime > 0 && busyTime < time.Since(stopTime) })
+	waitForTimeSinceOutage("the outage has ended", func(duration time.Duration) bool { return duration > time.Second && duration < time.Since(stopTime) })
 }

@@ -107,7 +107,7 @@ func (t *orderThrottle) recordOutage(outageTime time.Duration) {
 }
 
 // checkRound starts throttling before the current round ends. The first of the backlog's entries was finalized at oldestTime,
-// and the sequencer has just reported busyTime without an outage.
+// and the sequencer has just reported that its links have been saturated for busyTime.
 func (t *orderThrottle) checkRound(length uint64, oldestTime, busyTime, now time.Duration) {
 	busyStart := max(t.outageTime, now-busyTime)
 	isBusy := oldestTime > busyStart && now-oldestTime >= maxBusyWait

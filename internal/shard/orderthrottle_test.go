@@ -23,6 +23,8 @@ type logModel struct {
 	capacity     int
 	maxRoundSize uint64
 	isStopped    bool
+	isDiskStall  bool // The sequencer does not detect isStopped.
+	hasIdleLinks bool // The sequencer reports no BusyTime.
 	// Unless it is 0, only one of finalizationDivisor admitted orders is finalized.
 	finalizationDivisor int
 
@@ -61,12 +63,12 @@ func (m *logModel) run(duration time.Duration, rate int) (rejectedCount, certifi
 		maxLength = max(maxLength, int(m.finalized-m.certified))
 		if m.stoppedTime += step; !m.isStopped {
 			m.stoppedTime = 0
-		} else if m.stoppedTime >= outageDetectionTime {
+		} else if m.stoppedTime >= outageDetectionTime && !m.isDiskStall {
 			m.throttle.recordOutage(m.now)
 		}
 		if m.finalized > m.certified {
 			m.age.recordGrowth(m.finalized, m.now)
-			if m.stoppedTime <= time.Second { // The mirrors' last response is recent.
+			if m.stoppedTime <= time.Second && !m.hasIdleLinks { // The mirrors' last acknowledgment is recent.
 				m.throttle.checkRound(m.finalized-m.certified, m.age.marks[0].time, m.now, m.now)
 			}
 		}
@@ -142,23 +144,46 @@ func TestKnownIssueSuddenOverloadOfTheLogIsThrottledLate(t *testing.T) {
 	testutil.ExpectFailure(t, violation, `the backlog needed (\d+) s`, testutil.Severity{Min: 15, Max: 17})
 }
 
-func TestRepeatedStallsOfTheLogThrottleNoOrder(t *testing.T) {
+func TestKnownIssueSuddenOverloadWithIdleLinksIsThrottledAfterTwoRounds(t *testing.T) {
+	const capacity = 1000
+	m := logModel{capacity: capacity, hasIdleLinks: true}
+	m.run(time.Minute, capacity/2)
+	var violation error
+	if _, _, maxLength := m.run(2*time.Minute, 3*capacity); maxLength > 10*capacity {
+		violation = fmt.Errorf("the backlog needed %d s", maxLength/capacity)
+	}
+	testutil.ExpectFailure(t, violation, `the backlog needed (\d+) s`, testutil.Severity{Min: 30, Max: 120})
+}
+
+// runRepeatedStalls returns how many orders are rejected in four stalls, with one certification between each two.
+func runRepeatedStalls(firstStall time.Duration, isDiskStall bool) (rejectedCount int) {
 	const rate = 100
+	m := logModel{fixedTime: 100 * time.Millisecond, capacity: 100 * rate, isDiskStall: isDiskStall, hasIdleLinks: isDiskStall}
+	m.run(time.Minute, rate)
+	for _, extension := range []time.Duration{0, time.Second, 2 * time.Second, 2 * time.Second} {
+		m.isStopped = true
+		during, _, _ := m.run(firstStall+extension, rate)
+		m.isStopped = false
+		between, _, _ := m.run(50*time.Millisecond, rate) // One round ends.
+		rejectedCount += during + between
+	}
+	return rejectedCount
+}
+
+func TestRepeatedStallsOfTheLogThrottleNoOrder(t *testing.T) {
 	for firstStall := time.Second; firstStall <= 12*time.Second; firstStall += time.Second / 2 {
-		m := logModel{fixedTime: 100 * time.Millisecond, capacity: 100 * rate}
-		m.run(time.Minute, rate)
-		rejectedCount := 0
-		for _, extension := range []time.Duration{0, time.Second, 2 * time.Second, 2 * time.Second} {
-			m.isStopped = true
-			during, _, _ := m.run(firstStall+extension, rate)
-			m.isStopped = false
-			between, _, _ := m.run(50*time.Millisecond, rate) // One round ends.
-			rejectedCount += during + between
-		}
-		if rejectedCount > 0 {
+		if rejectedCount := runRepeatedStalls(firstStall, false); rejectedCount > 0 {
 			t.Errorf("%d orders were rejected in stalls from %v", rejectedCount, firstStall)
 		}
 	}
+}
+
+func TestKnownIssueRepeatedDiskStallsStartTheThrottle(t *testing.T) {
+	var violation error
+	if rejectedCount := runRepeatedStalls(7*time.Second, true); rejectedCount > 0 {
+		violation = fmt.Errorf("%d orders were rejected", rejectedCount)
+	}
+	testutil.ExpectFailure(t, violation, `(\d+) orders were rejected`, testutil.Severity{Min: 500, Max: 2000})
 }
 
 func TestOutageThrottlesNoOrder(t *testing.T) {

@@ -80,7 +80,7 @@ type SubmitReply struct {
 	// NextRunDelay is the time from the start of this call until the shard should send its next run, so that the runs
 	// of all shards arrive together, just before a seal. A shard with a backlog need not wait.
 	NextRunDelay time.Duration
-	// BusyTime is AwaitCertifiedReply.TimeSinceOutage, or 0 if an outage may just have begun.
+	// BusyTime is how long uploads have been saturating the links to the mirrors, and at most AwaitCertifiedReply.TimeSinceOutage.
 	BusyTime time.Duration
 }
 
