@@ -96,16 +96,17 @@ func TestOnlyAnOverloadOfTheResolverRejectsOrders(t *testing.T) {
 	}
 }
 
+// The resolver also pauses once.
 func TestLongerPathToTheResolverRejectsNoOrder(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{350 * time.Millisecond, 700 * time.Millisecond} {
 		simulate(t, func(t *testing.T) {
-			n := &simulatedNetwork{pipelineDepth: unlimitedDepth}
+			n := &simulatedNetwork{pipelineDepth: unlimitedDepth, faults: fault{responseCode: testdns.Drop}.during(11*time.Second, 13*time.Second)}
 			v := n.start(t, Config{RequireDNSSEC: true})
 			time.Sleep(time.Until(n.origin))
 			time.AfterFunc(2*time.Second, func() { n.addedDelay.Store(int64(delay)) })
 			var running sync.WaitGroup
-			if counts := v.offerOrders(&running, 700, 12*time.Second); counts.rejected.Load() > 0 {
+			if counts := v.offerOrders(&running, 700, 18*time.Second); counts.rejected.Load() > 0 {
 				t.Errorf("%s more: %d orders are rejected, expected 0", delay, counts.rejected.Load())
 			}
 			running.Wait()

@@ -19,6 +19,8 @@ const (
 	minStartCount, minLimit = 512, 64
 	// A longer path raises the lookups in progress once, within settlingDuration. In an overload they then grow by minBacklogGrowth.
 	settlingDuration, minBacklogGrowth = 750 * time.Millisecond, 1.5
+	// After a delay of steadyDuration without it, that growth must last for drainDuration, in which the backlog of a pause ends.
+	steadyDuration, drainDuration = 5 * time.Second, 3 * time.Second
 	// A delay that lasts for baselineDuration at minLimit becomes the baseline. That outlasts the backlogs of the resolvers' other clients.
 	baselineDuration = 30 * time.Second
 )
@@ -57,7 +59,8 @@ type limitController struct {
 	maxCount int64 // 0 means no limit
 	// delayDuration is the time for which the delay has been high without a limit, or at minLimit. idleDuration is that without a need for the limit.
 	delayDuration, idleDuration time.Duration
-	settledCount                int64 // the lookups in progress after settlingDuration
+	growthDuration              time.Duration // for which the lookups in progress have exceeded settledCount by minBacklogGrowth
+	settledCount                int64         // the lookups in progress after settlingDuration
 }
 
 // limitSample describes one interval of minProbeInterval.
@@ -103,7 +106,9 @@ func (c *limitController) detectOverload(sample limitSample) {
 	if c.delayDuration == settlingDuration {
 		c.settledCount = sample.pendingCount
 	}
-	if c.delayDuration >= overloadDuration && float64(sample.pendingCount) >= minBacklogGrowth*float64(c.settledCount) {
+	hasGrown := c.delayDuration >= overloadDuration && float64(sample.pendingCount) >= minBacklogGrowth*float64(c.settledCount)
+	c.growthDuration = extendDuration(c.growthDuration, hasGrown)
+	if hasGrown && (c.delayDuration < steadyDuration || c.growthDuration >= drainDuration) {
 		*c = limitController{maxCount: sample.pendingCount / maxReduction}
 	}
 }

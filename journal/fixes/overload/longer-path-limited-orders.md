@@ -9,6 +9,9 @@
 **The first fix hid overloads.** It also took a delay without that growth for the baseline, after 5 s. Latencies are measured only up to 500 ms, so nothing could exceed the new baseline. On crowded cores the same tester saw the limit never start in 4 of 11 overloads.
 Now only the smallest limit moves the baseline, a latency beyond the range always counts as high, and an interval without an answer no longer restarts the detection. My first test for that, with two clients of one resolver, passed without the change.
 
+**The second fix made a pause look like an overload.** With the baseline fixed, the detection stayed armed behind a longer path, and one sample of a 2 s pause's backlog started the limit. Another independent test (model-labelled) lost 90% of its orders for 35 s.
+After 5 s of a steady delay, the growth must now last for 3 s.
+
 **Cost.** If a path becomes 300 ms longer and the load then rises by half, only 64 lookups may be in progress for 30 s.
 
 **Tests.** `TestLongerPathToTheResolverRejectsNoOrder`, `TestLimitEndsAlthoughThePathStaysLonger`, `TestOverloadAfterASteadyDelayIsLimited`.
