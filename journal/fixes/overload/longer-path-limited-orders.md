@@ -12,6 +12,9 @@ Now only the smallest limit moves the baseline, a latency beyond the range alway
 **The second fix made a pause look like an overload.** With the baseline fixed, the detection stayed armed behind a longer path, and one sample of a 2 s pause's backlog started the limit. Another independent test (model-labelled) lost 90% of its orders for 35 s.
 After 5 s of a steady delay, the growth must now last for 3 s.
 
+**What remains.** In the first 5 s of a delay, one sample of a backlog still starts the limit (`TestKnownIssueBriefBacklogAfterAPathChangeStartsTheLimit`). With tests on the same 3 cores, one run rejected 3,016 of 5,725 orders,
+from the change of the path on and before any pause. The CPU shortage is the probable cause, since a run without those tests rejected none. Both runs required 5 s of growth instead of 3.
+
 **Cost.** If a path becomes 300 ms longer and the load then rises by half, only 64 lookups may be in progress for 30 s.
 
 **Tests.** `TestLongerPathToTheResolverRejectsNoOrder`, `TestLimitEndsAlthoughThePathStaysLonger`, `TestOverloadAfterASteadyDelayIsLimited`.
