@@ -14,6 +14,7 @@ After 5 s of a steady delay, the growth must now last for 3 s.
 
 **What remains.** In the first 5 s of a delay, one sample of a backlog still starts the limit (`TestKnownIssueBriefBacklogAfterAPathChangeStartsTheLimit`). With tests on the same 3 cores, one run rejected 3,016 of 5,725 orders,
 from the change of the path on and before any pause. The CPU shortage is the probable cause, since a run without those tests rejected none. Both runs required 5 s of growth instead of 3.
+A later pause of 8 s starts it too (2,785 rejected orders in one run of the independent test), probably because its backlog lasts for over 3 s.
 
 **Cost.** If a path becomes 300 ms longer and the load then rises by half, only 64 lookups may be in progress for 30 s.
 
