@@ -401,6 +401,33 @@ func TestKnownHeadIsReplacedBeforeTheArchiveIsComplete(t *testing.T) {
 	}
 }
 
+func TestKnownIssueFailoverForgetsACorruptHead(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.commit(5)
+	g.Run(time.Second)
+	headName := g.listObjectNames("/log/")[0]
+	g.corruptObject("/log/", 0)
+	var writerName string
+	g.archive.InterceptCreate = func(from, name string, deliver func()) bool {
+		if !walarchive.IsLogName(name) {
+			return false
+		}
+		deliver()
+		writerName = from
+		return true
+	}
+	g.restoreDisks(g.cloneDisks()...)
+	g.waitUntil(time.Minute, "the first append arrives", func() bool { return writerName != "" })
+	g.members[slices.IndexFunc(g.members, func(member *testMember) bool { return member.Name == writerName })].Kill()
+	g.archive.InterceptCreate = nil
+	var violation error
+	if g.awaitCompleteArchive(); len(g.listObjectNames(headName)) > 0 {
+		violation = errors.New("the archive is complete with a corrupt object")
+	}
+	testutil.ExpectFailure(t, violation, "the archive is complete with a corrupt object")
+	g.waitUntil(time.Minute, "the scrub has replaced the object", func() bool { return len(g.listObjectNames(headName)) == 0 })
+}
+
 func TestGroupServesAfterAPowerLossBetweenSlowAppends(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.failReads("/")
