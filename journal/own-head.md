@@ -77,4 +77,7 @@ Two copies that give up the same unknown head at once both start a generation, a
 PUTs took 0.2 s: 3 of 5 runs forked, as they did before this change. `TestKnownIssueCopiesThatReplaceOneHeadBothServe` shows it. No fix was tried. Waiting for the first object would not suffice, because the names of the two
 differ, so both creates succeed. The leader would also have to list that object's predecessor, and the loser to delete its object.
 
-That test also found two gaps during a suspension, which are fixed. The loser's next leader ignored the later generation, and a leader never gave up an unknown head while all reads failed.
+With the sequencer and PUTs of 0.6 s, the CA signed two checkpoints of one size in 4 of 7 runs of another such test. The mirrors cosigned only one history, and no serial number was delivered twice.
+The losing copy halted, and in some runs both did.
+
+The first test also found two gaps during a suspension, which are fixed. The loser's next leader ignored the later generation, and a leader never gave up an unknown head while all reads failed.
