@@ -27,14 +27,17 @@ func TestArchiveSeeds(t *testing.T) {
 	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+*archiveSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := startArchiveModel(t, seed)
-			for range 4 {
-				[]func(){m.runRollbacks, m.runRollbacks, m.runArchiveFaults, m.runArchiveFaults, m.runRecovery}[m.Random.IntN(5)]()
-			}
-			[]func(){m.runResumedCopies, m.runResumedCopies, m.runStartWithoutData, m.runStartWithoutData, m.runRecoveryAfterWrongClock}[m.Random.IntN(5)]()
-			m.checkArchiveHasEverything()
+			startArchiveModel(t, seed).runEpisodes()
 		})
 	}
+}
+
+func (m *archiveModel) runEpisodes() {
+	for range 4 {
+		[]func(){m.runRollbacks, m.runRollbacks, m.runArchiveFaults, m.runArchiveFaults, m.runRecovery}[m.Random.IntN(5)]()
+	}
+	[]func(){m.runResumedCopies, m.runResumedCopies, m.runStartWithoutData, m.runStartWithoutData, m.runRecoveryAfterWrongClock}[m.Random.IntN(5)]()
+	m.checkArchiveHasEverything()
 }
 
 type archiveModel struct {
@@ -46,6 +49,8 @@ type archiveModel struct {
 	// isLossPossible turns the checks off.
 	isLossPossible                bool
 	hasRecovered, isArchiveFaulty bool
+	// reportLoss, if set, receives the number of acknowledged commands that checkCommandsAreKept misses, instead of a failure.
+	reportLoss func(lostCount int)
 	// witnessCount is the number of commands that a history needs to pass its check.
 	witnessCount int
 

@@ -47,6 +47,10 @@ func (m *archiveModel) recoverOn(member *testMember) {
 }
 
 func (m *archiveModel) checkCommandsAreKept(expected []string) {
+	if m.reportLoss != nil {
+		m.reportLoss(len(slices.DeleteFunc(slices.Clone(expected), func(command string) bool { return slices.Contains(m.history, command) })))
+		return
+	}
 	if len(m.history) < len(expected) || !slices.Equal(m.history[:len(expected)], expected) {
 		m.t.Fatalf("the group has %q, but acknowledged %q", m.history, expected)
 	}
@@ -151,4 +155,14 @@ func (m *archiveModel) recoverAfterWrongClock(areAllAhead, returnsArchive bool) 
 	m.checkRepair()
 	m.isArchiveFaulty = false
 	m.checkCommandsAreKept(expected)
+}
+
+// One of the old disks has not learned that an earlier history passed its check, so it does not yield to the backup.
+func TestKnownIssueOverrideSetsANewerBackupAside(t *testing.T) {
+	m, lostCount := startArchiveModel(t, 50), 0
+	m.reportLoss = func(count int) { lostCount = count }
+	m.runEpisodes()
+	if lostCount != 2 {
+		t.Errorf("%d acknowledged commands are lost, expected the 2 of the known issue", lostCount)
+	}
 }
