@@ -35,3 +35,6 @@ the value, a simulated group whose every leader congests its link changed leader
 A sequencer's clients are mostly idle, so its congested link to the shards' leaders alone may not count.
 
 **Tests.** `TestLeaderWithACongestedLinkToItsClientsTransfersOnce`, `TestSlowClientsCauseNoTransfer`, `TestTransfersBackOffIfEveryLeaderCongestsItsLink`.
+
+**Open, and caused by this fix.** An independent test (model-labelled) gave one of two frontends a link of 500 kbit/s from all replicas. Both shards moved their leaders, 2 and 3 times in two runs, against none before.
+The median does not exclude the client's own link, because the queue is in the busy connection. 97.4 and 97.7% of the orders took at most 10 s, against 98.3%.
