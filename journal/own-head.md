@@ -73,12 +73,6 @@ An append whose response is lost in a read outage [stops the group](fixes/replic
 The allowance of one object is a guess. A copy that starts from a disk has acknowledged nothing with its first append, so the guess is safe. A clone of running machines acknowledges with its first. It forks if it
 has appended exactly once, and the original's leader has committed an entry and dies before the store has responded.
 
-Two copies that give up the same unknown head at once both start a generation, and both serve until one lists the other's. An independent test (model-labelled) started a shard and a copy of its disks together, while GETs failed and
-PUTs took 0.2 s: 3 of 5 runs forked, as they did before this change. `TestKnownIssueCopiesThatReplaceOneHeadBothServe` shows it. Waiting for the first object would not suffice, because the names of the two
-differ, so both creates succeed. The leader would also have to list that object's predecessor, and the loser to delete its object.
-[A conditional claim of the head](../experiments/headclaim/raftgroup.patch) ended the fork in 7 of 7 runs of the finders' scripts. It is not applied, because it has had no end-to-end run and no independent test. The patch has its design and its limits.
+Two copies that gave up the same unknown head at once both started a generation. A [claim](fixes/replication/simultaneous-copies-forked.md) now decides between them.
 
-With the sequencer and PUTs of 0.6 s, the CA signed two checkpoints of one size in 4 of 7 runs of another such test. The mirrors cosigned only one history, and no serial number was delivered twice.
-The losing copy halted, and in some runs both did.
-
-The first test also found two gaps during a suspension, which are fixed. The loser's next leader ignored the later generation, and a leader never gave up an unknown head while all reads failed.
+The test that found this also found two gaps during a suspension, which are fixed. The loser's next leader ignored the later generation, and a leader never gave up an unknown head while all reads failed.

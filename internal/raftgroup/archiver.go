@@ -62,6 +62,7 @@ type archiver struct {
 	// unreadableHead, unless it is nil, counts as corrupt if the next listing returns it. isDiagnosing is set during diagnoseHead.
 	unreadableHead *walarchive.Head
 	isDiagnosing   bool
+	claim          headClaim
 	// needsHeadRepair means that the leader has continued from a head that it could not read, and has not proposed its repair yet.
 	needsHeadRepair bool
 	// appendLatency is the duration of the last successful append.
@@ -387,9 +388,9 @@ func (a *archiver) examineHead() {
 	case head.Generation == 0:
 		a.startGeneration("the archive is empty", false)
 	case head.Generation < a.record.Generation:
-		a.startGeneration("the archive is missing the current generation", head.IsCorrupt || relation > relationCompacted)
+		a.startGeneration("the archive is missing the current generation", (head.IsCorrupt || relation > relationCompacted) && !a.isReplacedHead(head))
 	case head.IsCorrupt && head.Generation == a.record.Generation && a.isCorruptHeadOwn():
-		a.startGeneration("the last object of the archive is corrupt or unreadable", false)
+		a.replaceUnknownHead()
 	case head.IsCorrupt || head.Generation > a.record.Generation || relation > relationCompacted:
 		a.yieldToArchive(head)
 	case corruption != nil:

@@ -486,25 +486,64 @@ func TestUnknownOwnHeadIsReplacedDuringASuspension(t *testing.T) {
 	g.checkSuspensionEnds(20 * time.Second)
 }
 
-func TestKnownIssueCopiesThatReplaceOneHeadBothServe(t *testing.T) {
+func TestOnlyOneCopyReplacesAnUnknownHead(t *testing.T) {
+	for _, latency := range []time.Duration{0, 200 * time.Millisecond, time.Second} {
+		t.Run(latency.String(), func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			g.failReads("/")
+			g.failNextAppend()
+			copies := addTestGroup(t, g.Environment, "clone-", len(g.members))
+			copies.archive, g.archive.WriteLatency = g.archive, latency
+			// The first objects of both generations stay in transit for 10 s.
+			g.archive.InterceptCreate = func(_, name string, _ func()) bool { return walarchive.IsLogName(name) }
+			copies.restoreDisks(g.cloneDisks()...)
+			g.restoreDisks(g.cloneDisks()...)
+			g.waitUntil(time.Minute, "either side has a leader", func() bool { return g.findLeader() != nil || copies.findLeader() != nil })
+			g.After(10*time.Second, func() { g.archive.InterceptCreate = nil })
+			servingGroups := map[*testGroup]bool{}
+			for range 120 {
+				for _, side := range []*testGroup{g, copies} {
+					if leader := side.findLeader(); leader != nil {
+						side.propose(leader, "new")
+						if slices.Contains(leader.list.commands, "new") {
+							servingGroups[side] = true
+						}
+					}
+				}
+				g.Run(500 * time.Millisecond)
+			}
+			if len(servingGroups) != 1 {
+				t.Errorf("%d groups have applied a command, expected 1", len(servingGroups))
+			}
+		})
+	}
+}
+
+func TestFailedClaimDoesNotDelayTheGroup(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.failReads("/")
-	generation := g.findLeader().replica.Status().Archive.Generation
-	g.failNextAppend()
-	copies := addTestGroup(t, g.Environment, "clone-", len(g.members))
-	copies.archive = g.archive
-	// The first objects of both generations are still in transit.
-	g.archive.InterceptCreate = func(string, string, func()) bool { return true }
-	copies.restoreDisks(g.cloneDisks()...)
-	g.restoreDisks(g.cloneDisks()...)
-	var violation error
-	servesNewGeneration := func(leader *testMember) bool {
-		return leader != nil && leader.replica.session.applied.Archive.Generation > generation
+	startTime := g.Elapsed()
+	g.failNextAppend().Start()
+	g.archive.IsFull = true
+	if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
+		t.Errorf("the command took %v of virtual time, expected at most 4s", g.Elapsed()-startTime)
 	}
-	if g.RunUntil(time.Minute, func() bool { return servesNewGeneration(g.findLeader()) && servesNewGeneration(copies.findLeader()) }) {
-		violation = errors.New("the group and its copy both serve a new generation")
+}
+
+func TestClaimOfAFailedLeaderExpires(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	leader := g.failNextAppend()
+	leader.Start()
+	archive := leader.replica.config.Archive
+	testutil.RequireNoError(t, archive.ClaimHead(t.Context(), testutil.Must(archive.ListHead(t.Context())), 0))
+	g.waitUntil(20*time.Second, "the group serves", func() bool { return g.findLeader() != nil })
+	g.endReadFaults()
+	g.commit(1)
+	g.checkArchiveHasEverything()
+	if names := g.listObjectNames("/blob/0000000000000000-"); len(names) > 0 {
+		t.Errorf("the store has the claims %q, expected none", names)
 	}
-	testutil.ExpectFailure(t, violation, "the group and its copy both serve a new generation")
 }
 
 func TestKnownIssueRetriedAppendStopsTheGroupInAReadOutage(t *testing.T) {

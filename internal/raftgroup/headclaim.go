@@ -1,0 +1,60 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+// claimTicks is how long a claim permits a generation. A leader whose claim was rejected waits longer, for comparisonTicks.
+const claimTicks = comparisonTicks * 2 / 3
+
+// headClaim is the leader's last attempt to claim a head; see walarchive.Archive.ClaimHead.
+type headClaim struct {
+	head       walarchive.Head
+	attempt    uint32
+	isRejected bool
+	// endTicks is the archiver.ageTicks from which the next attempt is due.
+	endTicks int
+}
+
+// replaceUnknownHead starts a generation once the store has chosen this leader over any copy that cannot read the head either.
+// A rejected claim may be that of an earlier leader which has failed since, so the next attempt follows unless a generation appears.
+func (a *archiver) replaceUnknownHead() {
+	fence := &a.session.writerFence
+	switch claim := a.claim; {
+	case claim.head != a.head:
+		a.claimHead(0)
+	case a.ageTicks >= claim.endTicks:
+		a.claimHead(claim.attempt + 1)
+	case claim.isRejected:
+		fence.waitTicks = comparisonTicks
+		a.phase, a.waitTicks, a.unreadableHead = phaseLocating, archivePollTicks, new(a.listedHead)
+	default:
+		a.startGeneration("the last object of the archive is corrupt or unreadable", false)
+	}
+}
+
+// claimHead stays in phaseConfirming, so examineHead runs again. A store that fails the call decides nothing, as in any outage.
+func (a *archiver) claimHead(attempt uint32) {
+	s, head, startTicks := a.session, a.head, a.ageTicks
+	a.isCalling = true
+	s.writerFence.waitTicks = comparisonTicks
+	s.runArchiveCall(a.ctx, suspensionTicks*tickInterval, func(ctx context.Context) error {
+		return a.archive.ClaimHead(ctx, head, attempt)
+	}, func(err error) {
+		a.isCalling = false
+		a.claim = headClaim{head: head, attempt: attempt, endTicks: startTicks + claimTicks}
+		if errors.Is(err, walarchive.ErrExists) {
+			a.claim.isRejected, a.claim.endTicks = true, a.ageTicks+comparisonTicks
+		}
+	})
+}
+
+// isReplacedHead reports whether this leader has claimed head and started a generation, whose first append has failed since.
+// It must not wait for a read of head then, because only its first object keeps a copy from making the next attempt.
+func (a *archiver) isReplacedHead(head walarchive.Head) bool {
+	claimed := a.claim.head
+	return claimed.Generation != 0 && claimed.Generation < a.record.Generation && claimed.HasSameName(head) && claimed.Incarnation == head.Incarnation
+}

@@ -1,0 +1,30 @@
+# Two copies that replaced one head both served
+
+**Found by** an independent test of the fixes (model-labelled), on MinIO behind a proxy. A shard and a copy of its disks started together, while GETs failed and PUTs took 0.2 s. In 3 of 5 runs both acknowledged
+accounts, and 239 to 268 were discarded afterwards.
+
+**Cause.** Both gave up [the same unknown head](../../own-head.md) and started a generation, and a leader serves once that entry is committed. A generation's number comes from the term, so the two first objects
+have different names, and both creates succeed.
+
+**Fix.** The leader first creates a claim, whose name depends only on the head and an attempt number. The loser neither starts a generation nor suspends, and the winner's generation then fences it.
+If none appears within 15 s, the loser makes the next attempt, because the claim may be that of its own dead predecessor. A winner that has not used its claim within 10 s must claim again.
+A claim is a blob of sequence number 0, which earlier programs ignore and prune.
+
+The first version still forked in the simulation if the winner's first append failed, because it then waited for a read of the old head. It now repeats the generation without one.
+
+**Rejected on paper.**
+
+- Waiting for the first object and a listing. The higher generation can arrive after the lower has served. Its writer must then delete it, and until then, or if it dies, that object supersedes the acknowledged entries.
+- The head's generation plus 1 as the number, so that the names collide. Replays and overrides compare generations with terms.
+
+**Cost.** One PUT before such a generation, or up to 1.8 s if the store stops responding just then. A leader change between the claim and the generation, or a repeated PUT of the claim, stops the group for 15 s.
+
+**Tests.** `TestOnlyOneCopyReplacesAnUnknownHead`, `TestClaimOfAFailedLeaderExpires`, `TestFailedClaimDoesNotDelayTheGroup`. With the finder's script, exactly one side acknowledged in each run.
+
+## What remains
+These follow from reading, and have no test.
+
+- A claim that fails or takes over 1.8 s decides nothing, and the leader proceeds as in any outage. The loser also proceeds if the winner stores no object for 15 s, as when its leader dies before the first one and the reads keep failing.
+- A copy that can read the head, or knows it, appends without a claim. It can acknowledge between the other's listing and the other's first object.
+- Copies whose histories both stay unchecked for over 15 s can both serve between the check and their next claim.
+- Generations with another cause, such as an emptied store, start without a claim.
