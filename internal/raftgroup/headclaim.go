@@ -58,3 +58,11 @@ func (a *archiver) isReplacedHead(head walarchive.Head) bool {
 	claimed := a.claim.head
 	return claimed.Generation != 0 && claimed.Generation < a.record.Generation && claimed.HasSameName(head) && claimed.Incarnation == head.Incarnation
 }
+
+// isGenerationOverdue reports whether listed is still of the generation that an earlier leader has replaced, and its reads keep failing.
+func (a *archiver) isGenerationOverdue(listed walarchive.Head) bool {
+	s := a.session
+	own := &s.hardState.OwnHead
+	return s.archiveHealth.failedTicks >= headReadTicks && listed.Generation != 0 && listed.Generation < a.record.Generation &&
+		listed.Generation == own.Generation && listed.Incarnation == own.Incarnation && own.KeyID == s.config.Archive.GetKeyID()
+}

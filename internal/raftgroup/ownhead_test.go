@@ -487,36 +487,50 @@ func TestUnknownOwnHeadIsReplacedDuringASuspension(t *testing.T) {
 }
 
 func TestOnlyOneCopyReplacesAnUnknownHead(t *testing.T) {
-	for _, latency := range []time.Duration{0, 200 * time.Millisecond, time.Second} {
-		t.Run(latency.String(), func(t *testing.T) {
-			g := startArchivedGroup(t, 3)
-			g.failReads("/")
-			g.failNextAppend()
-			copies := addTestGroup(t, g.Environment, "clone-", len(g.members))
-			copies.archive, g.archive.WriteLatency = g.archive, latency
-			// The first objects of both generations stay in transit for 10 s.
-			g.archive.InterceptCreate = func(_, name string, _ func()) bool { return walarchive.IsLogName(name) }
-			copies.restoreDisks(g.cloneDisks()...)
-			g.restoreDisks(g.cloneDisks()...)
-			g.waitUntil(time.Minute, "either side has a leader", func() bool { return g.findLeader() != nil || copies.findLeader() != nil })
-			g.After(10*time.Second, func() { g.archive.InterceptCreate = nil })
-			servingGroups := map[*testGroup]bool{}
-			for range 120 {
-				for _, side := range []*testGroup{g, copies} {
-					if leader := side.findLeader(); leader != nil {
-						side.propose(leader, "new")
-						if slices.Contains(leader.list.commands, "new") {
-							servingGroups[side] = true
-						}
+	for _, writeLatency := range []time.Duration{0, 200 * time.Millisecond, time.Second} {
+		for _, readLatency := range []time.Duration{0, archiveCallTimeout} {
+			for _, restartsWinner := range []bool{false, true} {
+				t.Run(fmt.Sprintf("write=%v, read=%v, restart=%t", writeLatency, readLatency, restartsWinner), func(t *testing.T) {
+					g := startArchivedGroup(t, 3)
+					g.failReads("/")
+					g.failNextAppend()
+					g.archive.WriteLatency, g.archive.UnreadableLatency = writeLatency, readLatency
+					if count := g.countServingCopies(restartsWinner); count != 1 {
+						t.Errorf("%d groups have applied a command, expected 1", count)
 					}
-				}
-				g.Run(500 * time.Millisecond)
+				})
 			}
-			if len(servingGroups) != 1 {
-				t.Errorf("%d groups have applied a command, expected 1", len(servingGroups))
-			}
-		})
+		}
 	}
+}
+
+// countServingCopies starts the group and a copy of its disks together. Appends fail until 5 s after the first of them serves.
+func (g *testGroup) countServingCopies(restartsWinner bool) int {
+	copies := addTestGroup(g.t, g.Environment, "clone-", len(g.members))
+	copies.archive = g.archive
+	g.archive.InterceptCreate = func(_, name string, _ func()) bool { return walarchive.IsLogName(name) }
+	copies.restoreDisks(g.cloneDisks()...)
+	g.restoreDisks(g.cloneDisks()...)
+	g.waitUntil(2*time.Minute, "either side has a leader", func() bool { return g.findLeader() != nil || copies.findLeader() != nil })
+	g.After(5*time.Second, func() { g.archive.InterceptCreate = nil })
+	servingGroups := map[*testGroup]bool{}
+	for range 120 {
+		for _, side := range []*testGroup{g, copies} {
+			leader := side.findLeader()
+			if leader == nil {
+				continue
+			}
+			side.propose(leader, "new")
+			if slices.Contains(leader.list.commands, "new") {
+				if restartsWinner && len(servingGroups) == 0 {
+					leader.restartWithDisk(leader.Disk.Clone())
+				}
+				servingGroups[side] = true
+			}
+		}
+		g.Run(500 * time.Millisecond)
+	}
+	return len(servingGroups)
 }
 
 func TestFailedClaimDoesNotDelayTheGroup(t *testing.T) {

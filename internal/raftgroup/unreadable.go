@@ -129,7 +129,8 @@ func (a *archiver) giveUpHeadRead() {
 		return
 	}
 	isOverdue := a.record.IsActive && health.failedTicks >= headReadTicks || a.readFailures.isUnreadable(health.lastError)
-	if a.isKnownHead(listed) || a.isReplacedHead(listed) || isOverdue && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
+	if a.isKnownHead(listed) || a.isReplacedHead(listed) || a.isGenerationOverdue(listed) ||
+		isOverdue && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
 		a.callCount++ // Abandons a read in progress.
 		a.phase, a.unreadableHead, a.isCalling, a.waitTicks = phaseLocating, &listed, false, 0
 	}

@@ -11,6 +11,7 @@ If none appears within 15 s, the loser makes the next attempt, because the claim
 A claim is a blob of sequence number 0, which earlier programs ignore and prune.
 
 The first version still forked in the simulation if the winner's first append failed, because it then waited for a read of the old head. It now repeats the generation without one.
+The same held if the winner's leader restarted before its first object. A successor now gives that read up after 1.5 s. It does not know that the head was claimed, so it exempts the old generation from pruning.
 
 **Rejected on paper.**
 
@@ -24,7 +25,7 @@ The first version still forked in the simulation if the winner's first append fa
 ## What remains
 These follow from reading, and have no test.
 
-- A claim that fails or takes over 1.8 s decides nothing, and the leader proceeds as in any outage. The loser also proceeds if the winner stores no object for 15 s, as when its leader dies before the first one and the reads keep failing.
+- A claim that fails or takes over 1.8 s decides nothing, and the leader proceeds as in any outage. The loser also proceeds if the winner stores no object for 15 s.
 - A copy that can read the head, or knows it, appends without a claim. It can acknowledge between the other's listing and the other's first object.
 - Copies whose histories both stay unchecked for over 15 s can both serve between the check and their next claim.
 - Generations with another cause, such as an emptied store, start without a claim.
