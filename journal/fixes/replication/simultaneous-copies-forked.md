@@ -20,7 +20,7 @@ The same held if the winner's leader restarted before its first object. A succes
 
 **Cost.** One PUT before such a generation, or up to 1.8 s if the store stops responding just then. A leader change between the claim and the generation, or a repeated PUT of the claim, stops the group for 15 s.
 
-**Tests.** `TestOnlyOneCopyReplacesAnUnknownHead`, `TestClaimOfAFailedLeaderExpires`, `TestFailedClaimDoesNotDelayTheGroup`. With the finder's script, exactly one side acknowledged in each run.
+**Tests.** `TestOnlyOneCopyReplacesAnUnknownHead`, `TestClaimOfAFailedLeaderExpires`, `TestFailedClaimDoesNotDelayTheGroup`. With the finder's script, exactly one side acknowledged in each of 3 runs. Copies of the sequencer, which had signed two roots in 4 of 7 runs, did so in none of 4.
 
 ## What remains
 These follow from reading, and have no test.
