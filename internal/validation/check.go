@@ -90,7 +90,12 @@ func (c *check) runAttempt() (problem *acme.Problem) {
 	c.attempt, c.evidence.Connections = attempt{}, nil
 	err := c.config.Clock.CheckClock()
 	if err == nil {
+		startTime := time.Now()
 		problem = c.runSteps()
+		// A site may close a connection, or respond with status 408, because a pause has delayed the request.
+		if problem != nil && len(c.evidence.Connections) > 0 && c.pauses.getLastPause().After(startTime) {
+			c.attempt.isInconclusive = true
+		}
 		err = c.config.Clock.CheckClock()
 	}
 	if err != nil {

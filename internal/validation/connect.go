@@ -67,6 +67,15 @@ func (c *subscriberConn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// Write records its error too. It fails without waiting if the deadline has passed since the previous step.
+func (c *subscriberConn) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	if err != nil {
+		c.check.recordConnectionError(c.address, err)
+	}
+	return count, err
+}
+
 func (c *subscriberConn) Close() error {
 	c.stopWatcher()
 	return c.Conn.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -142,6 +143,64 @@ func TestLongOutageOfTheUplinkOrResolverFailsNoHealthySite(t *testing.T) {
 			})
 		}
 	}
+}
+
+// interruptedConn calls beforeWrite, whose error replaces the write.
+type interruptedConn struct {
+	net.Conn
+	beforeWrite func() error
+}
+
+func (c *interruptedConn) Write(data []byte) (int, error) {
+	if err := c.beforeWrite(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
+// checkInterruptedWrites validates a healthy site once for each write to it, and calls interrupt before that write.
+func checkInterruptedWrites(t *testing.T, interrupt func(*fixture) error) {
+	for _, test := range []struct {
+		method, name string
+		writeCount   int
+	}{{methodHTTP, "a.test", 1}, {methodTLS, "a.test", 2}, {methodHTTP, "redirect.test", 4}} {
+		for writeNumber := 1; writeNumber <= test.writeCount; writeNumber++ {
+			simulate(t, func(t *testing.T) {
+				n, count := new(simulatedNetwork), 0
+				v := n.start(t, Config{})
+				v.config.Dial = func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error) {
+					conn, err := n.dialSite(ctx, address, timeout)
+					return &interruptedConn{conn, func() error {
+						if count++; count == writeNumber {
+							return interrupt(v)
+						}
+						return nil
+					}}, err
+				}
+				if problem, _ := v.runCheck(n, test.method, test.name); problem != nil || count < writeNumber {
+					t.Errorf("%s of %s, write %d of %d: %v", test.method, test.name, writeNumber, count, problem)
+				}
+			})
+		}
+	}
+}
+
+// A write fails at once if the previous step has ended just before the deadline.
+func TestTimeoutOfAWriteFailsNoSite(t *testing.T) {
+	checkInterruptedWrites(t, func(*fixture) error {
+		time.Sleep(DefaultResponseTimeout)
+		return nil
+	})
+}
+
+func TestConnectionThatASiteClosesDuringAPauseFailsNoSite(t *testing.T) {
+	checkInterruptedWrites(t, func(v *fixture) error {
+		time.Sleep(minPauseDuration)
+		v.pauses.mutex.Lock()
+		defer v.pauses.mutex.Unlock()
+		v.pauses.lastCheck = time.Now().Add(-minPauseDuration)
+		return syscall.ECONNRESET
+	})
 }
 
 // The restart loses the queries in progress, and no probe need notice it.
