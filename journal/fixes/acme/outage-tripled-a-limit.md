@@ -14,6 +14,10 @@ multiplies the writes during an outage, so it was not built.
 But `TestOrdersThatAvoidTheirShardHaveASeparateAllowance` failed with 503: one dead shard then stops orders that the third release accepted. A provider's diverted renewals would fill its 300 orders within seconds, and stop its new names on all
 other shards. It was not kept.
 
-No design has both properties. Let A have the counter, and let B fail first. If B's orders get a second allowance, and A fails as B returns, B cannot know whether that was used. It must either reject every order that A counts, or grant a third.
+**Second attempt.** Each of the two second counters gets half of the count (`experiments/splitallowance`, a patch for commit 1ebb9e88). Under a limit of 2, the two outages then gave 4 certificates instead of 6.
+But the same test failed with 503, because every single outage now has half of its documented allowance, and a limit of 1 cannot be divided. It was not kept.
+
+No design has both properties. Let A have the counter, and let B fail first. If B's orders get a second allowance, and A fails as B returns, B cannot know whether that was used. Whatever it then grants exceeds twice the limit
+in one case, and whatever it withholds is missing in the other. Copying the second counters after an outage would only shorten that interval.
 
 **Test.** `TestDivertedOrderHasNoSeparateAllowanceOnceItsShardHasReturned`.
