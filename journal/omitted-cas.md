@@ -29,3 +29,6 @@ in files of earlier releases, that of its newest revocation list.
 
 A client that cannot reach a CA that is in use, and never has, rejects its earlier certificates until it can. A client whose clock is ahead, by at
 most the 2 hours that a refresh allows, also rejects those of that interval; one whose clock is behind uses the time of the newest list.
+
+An independent test of the clients (model-labelled) showed that rejection with a clock that was 90 minutes ahead. It stays, because such a clock and a list that is 90 minutes old give the same inputs.
+The list is old while its sequencer is down, which is when a reserve takes over. With the list's time, a certificate that the reserve has issued and revoked since then would verify.
