@@ -143,5 +143,5 @@ func (s *State) recordCertified(batch *writebuffer.Buffer, now time.Time, comman
 }
 
 func newRejectedEntryProblem() *acme.Problem {
-	return acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or a name, its key or the account's key was blocked meanwhile; place a new order")
+	return acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or a name, its key or the account's key was blocked meanwhile, or the CA was recovered from a loss of data; place a new order")
 }
