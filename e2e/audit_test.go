@@ -195,6 +195,11 @@ func recordAuditedEvents(cluster *testcluster.Cluster, a auditor) (check func())
 	sequencer := auditor{t, cluster.GetNode("sequencer-1").ConfigFile}
 	sequencer.run("revoke-range", "--first", second.Serial.Format(), "--last", second.Serial.Format(), "--yes", "--before-renewal")
 	a.run("block", "--name", "Blocked.audited.test", "--comment", "ticket 1")
+	var keyFlags []string // Their request exceeds the message of a record.
+	for index := range 1100 {
+		keyFlags = append(keyFlags, fmt.Sprintf("--key-hash=%064x", index))
+	}
+	a.run("block", keyFlags...)
 	a.run("set-limit", "--limit", "orders_per_account", "--subject", subscriber.Account.URL, "--count", "99")
 	a.run("suspend-account", "--account", subscriber.Account.URL, "--comment", "ticket 2")
 	a.run("resume-account", "--account", subscriber.Account.URL)
@@ -237,6 +242,7 @@ func recordAuditedEvents(cluster *testcluster.Cluster, a auditor) (check func())
 		a.requireEvents("", "--address", "192.0.2.1")
 		a.requireText([]string{"--name", "blocked.audited.test"}, "action=change-rules", "ticket 1")
 		a.requireEvents("admin-started admin-finished", "--name", "blocked.audited.test")
+		a.requireText([]string{"--event", "admin-finished"}, fmt.Sprintf("%064x", 999), fmt.Sprintf("%064x", len(keyFlags)-1))
 		a.requireText([]string{"--account", account.URL, "--event", "admin"}, "orders_per_account", "action=set-suspended", "ticket 2")
 		a.requireText([]string{"--order", path.Base(badCSR.URL)}, "badCSR", `message={"csr":"`)
 		a.requireText([]string{"--name", "caa.test", "--event", "issuance-refused"}, `0 issue \"other.test\"`)

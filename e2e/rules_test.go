@@ -69,6 +69,7 @@ func TestRoutineChangesUnderLoad(t *testing.T) {
 
 	runChange(1, "does not exist", "suspend-account", "--account=AAAAAAAAAAAAAAAA")
 	runChange(1, "neither an account URL", "set-limit", limitFlags[0], "--subject=example.test", "--count=1")
+	runChange(1, "is not a domain name", "set-limit", "--limit=certificates_per_domain", "--subject=not a name!", "--count=1")
 	runChange(1, "the count is 0", "set-limit", limitFlags[0], limitFlags[1], "--count=0")
 	runChange(2, "expected one of", "set-limit", "--limit=blocked_name", "--subject=a.test", "--count=1")
 	runChange(1, "not a domain name", "block", "--name=good.test", "--name=https://bad.test/")

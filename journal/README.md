@@ -220,6 +220,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [Review of the signature assembly](signature-review.md)
 - [Review of the fault tests that the redesigns replaced](replaced-tests-review.md)
 - [Tests that had been weakened](weakened-tests.md)
+- [The leads on mirrors and operation](leads-of-the-third-release.md)
 
 ## Single bugs
 

@@ -41,7 +41,8 @@ type Subjects struct {
 	Blocks  []SerialBlock
 	// Account is an account ID or URL.
 	Account string
-	Names   []string
+	// Names also has the hashes of blocked keys.
+	Names []string
 }
 
 // SerialBlock is a sequencerapi.SerialBlock.

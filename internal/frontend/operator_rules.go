@@ -42,9 +42,7 @@ func (c *RuleChange) AddSubjects(subjects *admin.Subjects) {
 		if normalized, err := profile.NormalizeBlockedName(strings.TrimSpace(rule.Subject)); rule.Kind == shardapi.RuleBlockedName && err == nil {
 			parts = []string{normalized}
 		}
-		if rule.Kind != shardapi.RuleBlockedKey {
-			subjects.Names = append(subjects.Names, parts...)
-		}
+		subjects.Names = append(subjects.Names, parts...)
 	}
 }
 
@@ -141,6 +139,9 @@ func (o *operator) normalizeRule(rule *shardapi.Rule, isRemoval bool) (err error
 		rule.Subject = o.view.GetAccountURLPrefix() + id.String() + rule.Subject[len(reference):]
 	}
 	rule.Subject, err = quota.NormalizeSubject(kind, rule.Subject)
+	if err == nil && !isRemoval {
+		err = quota.CheckSubjectNames(kind, rule.Subject)
+	}
 	rule.Subject = strings.TrimPrefix(rule.Subject, o.view.GetAccountURLPrefix())
 	return err
 }

@@ -159,6 +159,17 @@ func isWithinDomain(name, domain string) bool {
 	return found && (prefix == "" || strings.HasSuffix(prefix, "."))
 }
 
+// CheckIdentifierSyntax returns an error if no policy accepts the normalized identifier.
+func CheckIdentifierSyntax(identifier acme.Identifier) error {
+	if identifier.Type == acme.IdentifierIP {
+		return nil
+	}
+	if err := checkNameSyntax(strings.TrimPrefix(identifier.Value, "*.")); err != nil {
+		return fmt.Errorf("%q is not a domain name or an IP address: %w", identifier.Value, err)
+	}
+	return nil
+}
+
 // checkNameSyntax accepts lower-case host names in the preferred name syntax (RFC 1034, Section 3.5).
 func checkNameSyntax(name string) error {
 	if !isASCII(name) {

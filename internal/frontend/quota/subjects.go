@@ -85,6 +85,25 @@ func NormalizeSubject(kind Kind, subject string) (string, error) {
 	return expected, nil
 }
 
+// CheckSubjectNames returns an error if the normalized subject has a name that no order can have.
+func CheckSubjectNames(kind Kind, subject string) error {
+	var names []string
+	switch kind {
+	case CertificatesPerDomain:
+		names = []string{strings.TrimSuffix(subject, "/48")}
+	case CertificatesPerNameSet:
+		names = strings.Split(subject, ",")
+	case FailedValidations:
+		names = strings.SplitN(subject, " ", 2)[1:]
+	}
+	for _, name := range names {
+		if err := profile.CheckIdentifierSyntax(ParseIdentifier(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ParseIdentifier returns a name or an address that an operator typed in the form that orders use.
 func ParseIdentifier(text string) acme.Identifier {
 	text = strings.TrimSpace(text)

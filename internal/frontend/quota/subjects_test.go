@@ -55,3 +55,34 @@ func TestOverrideThatCanNeverApplyIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestSubjectWithAnInvalidNameIsAnError(t *testing.T) {
+	const account = "https://ca.test/account/AAAA"
+	for _, test := range []struct {
+		kind    Kind
+		subject string
+		isValid bool
+	}{
+		{AccountsPerAddress, "2001:db8::1", true},
+		{OrdersPerAccount, account, true},
+		{CertificatesPerDomain, "WWW.Bücher.de.", true},
+		{CertificatesPerDomain, "2001:db8::1", true},
+		{CertificatesPerDomain, "192.0.2.1", true},
+		{CertificatesPerDomain, "a.test b.test", false},
+		{CertificatesPerDomain, "a.test,b.test", false},
+		{CertificatesPerDomain, "example.test:443", false},
+		{CertificatesPerDomain, "", false},
+		{CertificatesPerNameSet, "*.a.test, 2001:db8::1,B.test", true},
+		{CertificatesPerNameSet, "a.test;b.test", false},
+		{FailedValidations, account + " *.a.test", true},
+		{FailedValidations, account + " a_b.test", false},
+	} {
+		subject, err := NormalizeSubject(test.kind, test.subject)
+		if err == nil {
+			err = CheckSubjectNames(test.kind, subject)
+		}
+		if (err == nil) != test.isValid {
+			t.Errorf("%s %q: error %v, expected validity %t", test.kind, test.subject, err, test.isValid)
+		}
+	}
+}
