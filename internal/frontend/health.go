@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,15 @@ func (f *Frontend) CheckShares() error {
 		return fmt.Errorf(`%d%% of the names belong to a CA that is not active on this frontend; reload it, or run "mtca admin set-shares"`, missingShare)
 	}
 	return nil
+}
+
+// CheckAccountShards returns an error if every shard that stores accounts is down for this frontend.
+func (f *Frontend) CheckAccountShards() error {
+	settings := f.view.Load()
+	if slices.ContainsFunc(settings.Routes[:settings.AccountShardCount], func(route *routing.Route) bool { return !route.IsDown() }) {
+		return nil
+	}
+	return errors.New("no shard that stores accounts responds")
 }
 
 // ListIssuingCAs returns the active CAs that have a share.

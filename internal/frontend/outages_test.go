@@ -417,6 +417,7 @@ func TestDeadShardOfACounterStopsNoOrderAndAllowsOneMoreBurst(t *testing.T) {
 
 func TestFrontendIsIsolatedWithoutShardsAndOtherFrontends(t *testing.T) {
 	node, _ := startNodes(t, 1)
+	testutil.RequireNoError(t, node.CheckAccountShards())
 	node.changeSettings(func(settings *Settings) {
 		settings.Shards, settings.Frontends = []rpc.Caller{unavailableCaller{}}, []rpc.Caller{settings.Frontends[0], unavailableCaller{}}
 	})
@@ -429,6 +430,9 @@ func TestFrontendIsIsolatedWithoutShardsAndOtherFrontends(t *testing.T) {
 		})
 	}
 	waitForIsolation(true)
+	if err := node.CheckAccountShards(); err == nil {
+		t.Error("CheckAccountShards succeeds although the only shard is down")
+	}
 	other := newNumberedFrontend(t, unavailableCaller{}, 1)
 	node.changeSettings(func(settings *Settings) {
 		settings.Frontends = []rpc.Caller{settings.Frontends[0], rpc.LocalCaller{Mux: other.config.Mux, Role: rpc.RoleFrontend}}

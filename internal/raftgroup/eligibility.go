@@ -23,10 +23,22 @@ type causeSet struct {
 
 // update adds cause, or removes it if reason is empty.
 func (c *causeSet) update(cause leadership.Cause, reason string) {
+	c.replaceBits(cause, cause, reason)
+}
+
+func (c *causeSet) setMissingDependencies(count int, reason string) {
+	if count <= 0 {
+		reason = ""
+	}
+	c.replaceBits(leadership.DependencyMask, min(leadership.Cause(count)*CauseDependency, leadership.DependencyMask), reason)
+}
+
+// replaceBits clears mask, and then sets bits unless reason is empty.
+func (c *causeSet) replaceBits(mask, bits leadership.Cause, reason string) {
 	previous := c.causes
-	c.causes &^= cause
+	c.causes &^= mask
 	if reason != "" {
-		c.causes |= cause
+		c.causes |= bits
 	}
 	if c.causes != previous {
 		c.logger.Info("leader eligibility changed", "ineligibility", reason)

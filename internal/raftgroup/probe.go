@@ -99,7 +99,7 @@ type Prober struct {
 	IsAligned bool
 
 	// onRound, unless it is nil, receives the outcome of each round.
-	onRound func(hasLeader bool)
+	onRound func(missingLeaderCount int)
 	// countGroups, unless it is nil, returns the number of leaders that a round must reach. The default is 1.
 	countGroups func() int
 	// interval is the time from the next round to the one after it.
@@ -145,7 +145,7 @@ func (p *Prober) startRound() {
 		isLastLeader := missingLeaderCount == 0 && !hasLeader
 		hasLeader = hasLeader || isLastLeader
 		if p.onRound != nil && (isLastLeader || awaitedCount == 0 && !hasLeader) {
-			p.onRound(hasLeader)
+			p.onRound(missingLeaderCount)
 		}
 		if awaitedCount == 0 {
 			p.interval, p.roundTrips = interval, roundTrips
@@ -180,16 +180,12 @@ func (p *Prober) listReplyDelays(replicaCount int) []time.Duration {
 	return delays
 }
 
-// probeDependency keeps the replica ineligible while it reaches no leader among Config.ListDependency.
+// probeDependency keeps the replica ineligible while it misses a leader among Config.ListDependency.
 func (r *Replica) probeDependency() {
 	prober := &Prober{
 		Loop: r.config.Loop, Client: fmt.Sprint(r.config.Group, "/", r.config.ID), ListReplicas: r.config.ListDependency, countGroups: r.config.CountDependencies,
-		onRound: func(hasLeader bool) {
-			reason := ""
-			if !hasLeader {
-				reason = "no leader of " + r.config.DependencyName + " responds"
-			}
-			r.ineligibility.update(leadership.CauseDependency, reason)
+		onRound: func(missingLeaderCount int) {
+			r.ineligibility.setMissingDependencies(missingLeaderCount, "no leader of "+r.config.DependencyName+" responds")
 		},
 	}
 	prober.Start()

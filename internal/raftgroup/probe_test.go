@@ -233,6 +233,14 @@ func TestTransfersBackOffIfEveryLeaderIsSlow(t *testing.T) {
 }
 
 func TestLeaderMustReachTheLeaderOfEveryDependency(t *testing.T) {
+	checkTransferAfterLossOfADependency(t, false)
+}
+
+func TestLeaderThatMissesMoreDependenciesThanItsFollowersTransfers(t *testing.T) {
+	checkTransferAfterLossOfADependency(t, true)
+}
+
+func checkTransferAfterLossOfADependency(t *testing.T, isFirstDown bool) {
 	const secondName = "second-dependency"
 	g := startProbedGroup(t, 3)
 	g.AddMachine(secondName, rpc.RoleSequencer, serveLeaderProbes).Start()
@@ -248,10 +256,18 @@ func TestLeaderMustReachTheLeaderOfEveryDependency(t *testing.T) {
 		g.Run(10 * time.Second)
 	}
 	g.countLeaderChanges(30 * time.Second)
+	if isFirstDown {
+		for _, member := range g.members {
+			g.cutLink(member.Name, dependencyName)
+		}
+		if count := g.countLeaderChanges(30 * time.Second); count != 0 {
+			t.Errorf("the leadership has changed %d times in an outage of one group, expected no change", count)
+		}
+	}
 	leader, _ := g.splitRoles()
 	g.cutLink(leader.Name, secondName)
 	if count := g.countLeaderChanges(30 * time.Second); count != 1 || leader.list.leader {
-		t.Errorf("the leadership has changed %d times, expected one change to a replica that reaches both groups", count)
+		t.Errorf("the leadership has changed %d times, expected one change to a replica that reaches the second group", count)
 	}
 }
 

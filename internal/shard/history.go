@@ -201,12 +201,14 @@ func (l *leader) pollLostLog(caIndex int) {
 	}
 	sequencer := l.config.Sequencers[caIndex].Caller
 	if !l.history.isChecked() || sequencer == nil {
+		l.recordPoll(caIndex, false)
 		repeat(nil)
 		return
 	}
 	request := &sequencerapi.ShardRequest{Shard: l.config.Number}
 	sequencerapi.GetShardPosition.Go(sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		l.after(0, func() {
+			l.recordPoll(caIndex, err != nil && !errors.Is(err, rpc.ErrOverloaded))
 			if err == nil {
 				l.copier.observeCursor(caIndex, logged.LastRestriction)
 			}

@@ -24,6 +24,7 @@ type leader struct {
 	copier     *restrictionCopier
 	// isCompletingCheck is set from completeHistoryCheck until that fails.
 	isCompletingCheck bool
+	outageTimes       outageTimes
 
 	// stampTime is the time of the next command, and proposedTime that of the last time command. Outside the start of an
 	// era, stampTime is at least the shard's time.
@@ -51,6 +52,7 @@ func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.GetTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.claimGroups = make(map[shardapi.Thumbprint]*claimGroup)
 	l.checkWaiters.byOrder = make(map[shardapi.OrderID][]*checkWaiter)
+	l.outageTimes = newOutageTimes(s.loop.Monotonic())
 	l.copier = newRestrictionCopier(l)
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.copier.resume)
@@ -65,6 +67,7 @@ func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
 	l.isBacklogStalled.Store(false)
+	l.outage.Store(nil)
 	for _, delayed := range l.waiters {
 		delayed.reply(nil, rpc.NotLeaderError{})
 	}

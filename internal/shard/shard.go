@@ -48,6 +48,7 @@ type Shard struct {
 
 	// isBacklogStalled is set while a sequencer accepts runs after submitter.outcomeDeadline.
 	isBacklogStalled atomic.Bool
+	outage           atomic.Pointer[sequencerOutage] // nil unless this replica leads
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
 	stopwatch  retention.Stopwatch // extends state.GetAges
@@ -81,14 +82,6 @@ func Start(config Config) (*Shard, error) {
 // Replica returns the Raft replica, through which the caller observes and stops the shard. It may
 // be called from any goroutine.
 func (s *Shard) Replica() *raftgroup.Replica { return s.replica }
-
-// DescribeOutage returns why this leader issues nothing although the sequencer is ready, or "". It may be called from any goroutine.
-func (s *Shard) DescribeOutage() string {
-	if !s.isBacklogStalled.Load() {
-		return ""
-	}
-	return "the sequencer accepts runs, but the backlog has not advanced for over " + outcomeTimeout.String()
-}
 
 // SetBuffer implements raftgroup.BufferedMachine.
 func (s *Shard) SetBuffer(buffer *writebuffer.Buffer) { s.buffer = buffer }

@@ -60,14 +60,19 @@ func (h *Health) addProblem(severity Severity, format string, arguments ...any) 
 }
 
 // AssessHealth is the definition of "can issue": the sequencer, a shard that stores accounts, a reader and a frontend
-// each have a node that is ready, has no outage and, in a Raft group, leads. The sequencer and the reader belong to one CA that has a share. A role without a node in statuses is not
+// each have a node that is ready, has no outage and, in a Raft group, leads. The sequencer and the reader belong to one CA that has a share, and the shard reaches such a CA. A role without a node in statuses is not
 // assessed, because a mirror reports only on itself.
 func AssessHealth(statuses []Status) *Health {
 	health := new(Health)
 	issuingIDs := listIssuingCAs(statuses)
-	hasWorkingCA := slices.ContainsFunc(issuingIDs, func(id mtc.TrustAnchorID) bool {
-		return CheckRoleOfCA(statuses, RoleSequencer, id) == nil && CheckRoleOfCA(statuses, RoleReader, id) == nil
+	workingIDs := slices.DeleteFunc(slices.Clone(issuingIDs), func(id mtc.TrustAnchorID) bool {
+		return CheckRoleOfCA(statuses, RoleSequencer, id) != nil || CheckRoleOfCA(statuses, RoleReader, id) != nil
 	})
+	hasWorkingCA := len(workingIDs) > 0
+	statuses = slices.Clone(statuses)
+	for i := range statuses {
+		statuses[i].addPartition(workingIDs)
+	}
 	for _, role := range []Role{RoleSequencer, RoleShard, RoleReader, RoleFrontend} {
 		nodes := slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role })
 		hasWorkingNode := slices.ContainsFunc(nodes, func(node Status) bool { return node.CanIssue() && !node.StoresNoAccounts })
@@ -84,6 +89,20 @@ func AssessHealth(statuses []Status) *Health {
 	health.compareConfigurations(statuses)
 	slices.SortStableFunc(health.Problems, func(a, b Problem) int { return cmp.Compare(b.Severity, a.Severity) })
 	return health
+}
+
+// addPartition sets the outage of a node that reaches none of the CAs with workingIDs, or the fault of one that reaches only some.
+func (s *Status) addPartition(workingIDs []mtc.TrustAnchorID) {
+	missingIDs := slices.DeleteFunc(slices.Clone(workingIDs), func(id mtc.TrustAnchorID) bool { return !slices.Contains(s.UnreachableCAs, id) })
+	if len(missingIDs) == 0 {
+		return
+	}
+	text := fmt.Sprintf("its calls to the sequencer of CA %v fail", missingIDs[0])
+	if len(missingIDs) == len(workingIDs) {
+		s.Outage = cmp.Or(s.Outage, text)
+	} else {
+		s.Fault = cmp.Or(s.Fault, text)
+	}
 }
 
 // listIssuingCAs returns the CAs that have a share on a ready frontend, or all CAs if no such frontend names one.

@@ -91,3 +91,34 @@ func TestOnlyACAWithAShareCanIssue(t *testing.T) {
 		}
 	}
 }
+
+func TestShardMustReachAWorkingCAWithAShare(t *testing.T) {
+	type ids = []mtc.TrustAnchorID
+	for _, test := range []struct {
+		issuingIDs, unreachableIDs ids
+		stoppedID                  mtc.TrustAnchorID
+		expectedSeverity           Severity
+		namesShard                 bool
+	}{
+		{ids{"a"}, ids{"a"}, "", SeverityOutage, true},
+		{ids{"a"}, ids{"b"}, "", SeverityNone, false},
+		{ids{"a", "b"}, ids{"a"}, "", SeverityFault, true},
+		{ids{"a", "b"}, ids{"a", "b"}, "a", SeverityOutage, true},
+		{ids{"a", "b"}, ids{"a"}, "a", SeverityFault, false},
+		{ids{"a"}, ids{"a"}, "a", SeverityOutage, false},
+	} {
+		statuses := []Status{
+			{Name: "frontend-1", Role: RoleFrontend, PID: 1, RoleStatus: RoleStatus{Ready: true, IssuingCAs: test.issuingIDs}},
+			{Name: "shard-1-1", Role: RoleShard, Group: "shard-1", PID: 1, RoleStatus: RoleStatus{Ready: true, Leader: true, UnreachableCAs: test.unreachableIDs}},
+		}
+		for _, id := range (ids{"a", "b"}) {
+			name, isRunning := "sequencer-"+string(id), id != test.stoppedID
+			statuses = append(statuses, Status{Name: name, Role: RoleSequencer, Group: name, CAID: id, PID: 1, RoleStatus: RoleStatus{Ready: isRunning, Leader: isRunning}})
+		}
+		health := AssessHealth(statuses)
+		namesShard := slices.ContainsFunc(health.Problems, func(problem Problem) bool { return strings.HasPrefix(problem.Text, "shard-1") })
+		if health.GetSeverity() != test.expectedSeverity || namesShard != test.namesShard || statuses[1].Outage != "" {
+			t.Errorf("%+v: problems = %v", test, health.Problems)
+		}
+	}
+}

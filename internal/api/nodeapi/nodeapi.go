@@ -77,6 +77,8 @@ type RoleStatus struct {
 	StoresNoAccounts bool `json:"stores_no_accounts,omitzero"`
 	// IssuingCAs lists the active CAs that have a share on a frontend.
 	IssuingCAs []mtc.TrustAnchorID `json:"issuing_cas,omitempty"`
+	// UnreachableCAs lists the active CAs whose sequencer fails the calls of a shard's leader.
+	UnreachableCAs []mtc.TrustAnchorID `json:"unreachable_cas,omitempty"`
 	// Details is a JSON object that is particular to the role.
 	Details any `json:"details,omitempty"`
 }

@@ -103,6 +103,9 @@ func (e *Environment) newFrontendRole(server *frontend.Frontend, public *httpsse
 					status.Outage = status.Fault
 				}
 			}
+			if err := server.CheckAccountShards(); err != nil {
+				status.Outage = err.Error()
+			}
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "rejecting signed requests other than downloads: " + err.Error()
 				if dependencies.isMissingOnlyReaders.Load() {

@@ -1,10 +1,13 @@
 package roles
 
 import (
+	"slices"
+
 	"heliotrope.example/mtca/internal/api/nodeapi"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/liveconfig"
 	"heliotrope.example/mtca/internal/shard"
+	"heliotrope.example/mtca/mtc"
 )
 
 func (e *Environment) startShard() (*Role, error) {
@@ -26,8 +29,15 @@ func (e *Environment) startShard() (*Role, error) {
 	e.registerRecovery(replica, nil)
 	replicaRole := e.newReplicaRole(replica, func() nodeapi.RoleStatus {
 		status := replica.Status()
+		var unreachableIDs []mtc.TrustAnchorID
+		for _, ca := range e.Live.Current().Cluster.ListActiveCAs() {
+			if slices.Contains(started.ListUnreachableCAs(), ca.Index) {
+				unreachableIDs = append(unreachableIDs, ca.ID.TrustAnchorID)
+			}
+		}
 		return nodeapi.RoleStatus{
-			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: started.DescribeOutage(),
+			UnreachableCAs: unreachableIDs,
+			Ready:          status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: started.DescribeOutage(),
 			StoresNoAccounts: e.Config.Member.ShardIndex >= e.Config.Cluster.CA.AccountShardCount,
 		}
 	}, replica.Close)

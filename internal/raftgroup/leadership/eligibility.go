@@ -36,6 +36,8 @@ const (
 	// CauseDependency means that the replica cannot reach the nodes that a leader calls. All replicas
 	// may be about to observe the same outage, so the leader waits for their next probes.
 	CauseDependency Cause = 1 << 8
+	// DependencyMask has the bits that count missing dependencies in units of CauseDependency, so that a replica that misses fewer is more eligible.
+	DependencyMask = 15 * CauseDependency
 	// CauseKey means that the replica cannot sign, because the token with its key fails. Replicas may share the token, as with CauseDependency.
 	CauseKey Cause = 1 << 12
 	// CauseClock means that the replica's wall clock is wrong. The leader transfers leadership at once.
