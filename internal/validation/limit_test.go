@@ -133,6 +133,25 @@ func TestLimitEndsAlthoughThePathStaysLonger(t *testing.T) {
 	}
 }
 
+// A burst of orders just after the change of the path starts the limit.
+func TestLimitEndsSoonBehindAMeasurablePath(t *testing.T) {
+	t.Parallel()
+	simulate(t, func(t *testing.T) {
+		n := &simulatedNetwork{pipelineDepth: unlimitedDepth}
+		v := n.start(t, Config{RequireDNSSEC: true})
+		time.Sleep(time.Until(n.origin))
+		n.addedDelay.Store(int64(350 * time.Millisecond))
+		var running sync.WaitGroup
+		v.offerOrders(&running, 700, 3*time.Second)
+		v.offerOrders(&running, 1400, time.Second)
+		limited := v.offerOrders(&running, 700, 15*time.Second)
+		if later := v.offerOrders(&running, 700, 2*time.Second); limited.rejected.Load() == 0 || later.rejected.Load() > 0 {
+			t.Errorf("%d orders are rejected in the first 15 s and %d later, expected some and 0", limited.rejected.Load(), later.rejected.Load())
+		}
+		running.Wait()
+	})
+}
+
 // A backlog that does not grow at first looks like a longer path.
 func TestOverloadAfterASteadyDelayIsLimited(t *testing.T) {
 	t.Parallel()

@@ -23,6 +23,8 @@ const (
 	steadyDuration, drainDuration = 5 * time.Second, 3 * time.Second
 	// A delay that lasts for baselineDuration at minLimit becomes the baseline. That outlasts the backlogs of the resolvers' other clients.
 	baselineDuration = 30 * time.Second
+	// So does one that stays below probeTimeout for measuredBaselineDuration. Such a backlog would lose a probe or delay it further.
+	measuredBaselineDuration = 3 * time.Second
 )
 
 // lookupLimit is the number of lookups in progress from which the resolvers can take no new work. Lookups themselves never wait
@@ -59,6 +61,7 @@ type limitController struct {
 	maxCount int64 // 0 means no limit
 	// delayDuration is the time for which the delay has been high without a limit, or at minLimit. idleDuration is that without a need for the limit.
 	delayDuration, idleDuration time.Duration
+	measuredDuration            time.Duration // the end of delayDuration at minLimit in which the delay was below probeTimeout
 	growthDuration              time.Duration // for which the lookups in progress have exceeded settledCount by minBacklogGrowth
 	settledCount                int64         // the lookups in progress after settlingDuration
 }
@@ -83,16 +86,17 @@ func (c *Client) adjustLimit() {
 		l.maxCount.Store(controller.maxCount)
 		l.admittedCount.Store(0)
 		hasNewBaseline := controller.maxCount > 0 && controller.delayDuration == baselineDuration
+		hasMeasuredBaseline := controller.measuredDuration == measuredBaselineDuration
 		for _, m := range c.monitors {
-			if hasNewBaseline {
+			if hasNewBaseline || hasMeasuredBaseline && m.getHealth().latency < probeTimeout {
 				m.resetMinLatency()
 			}
 			if controller.maxCount > 0 || controller.delayDuration > 0 {
 				m.requestProbe()
 			}
 		}
-		if hasNewBaseline {
-			controller.delayDuration = 0
+		if hasNewBaseline || hasMeasuredBaseline {
+			controller.delayDuration, controller.measuredDuration = 0, 0
 		}
 	}
 }
@@ -121,6 +125,10 @@ func (c *limitController) updateLimit(sample limitSample) {
 	}
 	if isAtMinimum := ratio < 1 && c.maxCount == minLimit; !isAtMinimum || sample.hasAnswer && sample.pendingCount < minStartCount {
 		c.delayDuration = extendDuration(c.delayDuration, isAtMinimum)
+		c.measuredDuration = extendDuration(c.measuredDuration, isAtMinimum)
+	}
+	if sample.delay >= probeTimeout {
+		c.measuredDuration = 0
 	}
 	if c.idleDuration = extendDuration(c.idleDuration, !sample.isReached && ratio >= 1); c.idleDuration >= overloadDuration {
 		*c = limitController{}

@@ -16,6 +16,19 @@ After 5 s of a steady delay, the growth must now last for 3 s.
 from the change of the path on and before any pause. The CPU shortage is the probable cause, since a run without those tests rejected none. Both runs required 5 s of growth instead of 3.
 A later pause of 8 s starts it too (2,785 rejected orders in one run of the independent test), probably because its backlog lasts for over 3 s.
 
-**Cost.** If a path becomes 300 ms longer and the load then rises by half, only 64 lookups may be in progress for 30 s.
+**A false start now ends sooner.** The 30 s outlast the backlogs of the resolvers' other clients. Such a backlog loses probes or delays them beyond 500 ms, so 3 s suffice if every probe is quicker. Only those resolvers get a new baseline.
+One run of each on real processes, the overloads side by side:
 
-**Tests.** `TestLongerPathToTheResolverRejectsNoOrder`, `TestLimitEndsAlthoughThePathStaysLonger`, `TestOverloadAfterASteadyDelayIsLimited`.
+| Case | Before | After |
+|---|---|---|
+| 350 ms more, then a pause of 8 s: rejected orders | 2,686, until the run ended 35 s later | 661 in about 11 s |
+| An overload with a queue of 3 s: timely of the admitted orders in the last 20 s | 574 of 574 | 653 of 653 |
+| The same with a queue of 0.4 s, which a probe can pass | 677 of 677 | 593 of 593 |
+| That with two frontends | 604 of 604 | 677 of 684 |
+| An overload behind 350 ms more | 630 of 630 | 826 of 826 |
+
+Taking a steady delay for the baseline before any limit was rejected on paper: a full queue of 350 ms is steady too, and only a lower load tells the two apart.
+
+**Cost.** If a path becomes 300 ms longer and the load then rises by half, most new orders are rejected for about 10 s, or for 35 s behind a round trip of 500 ms.
+
+**Tests.** `TestLongerPathToTheResolverRejectsNoOrder`, `TestLimitEndsAlthoughThePathStaysLonger`, `TestLimitEndsSoonBehindAMeasurablePath`, `TestOverloadAfterASteadyDelayIsLimited`.
