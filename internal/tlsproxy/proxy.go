@@ -143,9 +143,16 @@ func newTLSConfig(selector *mtctls.FileSelector) *tls.Config {
 		slices.SortFunc(hashes, bytes.Compare)
 		return slices.CompactFunc(hashes, bytes.Equal)
 	}
-	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		session.Extra = hashCertificates()
-		return config.EncryptTicket(state, session)
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		// The files may be reloaded between the selection of the certificate and the creation of the ticket.
+		connectionConfig, initialHashes := config.Clone(), hashCertificates()
+		connectionConfig.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+			if slices.EqualFunc(initialHashes, hashCertificates(), bytes.Equal) {
+				session.Extra = initialHashes
+			}
+			return config.EncryptTicket(state, session)
+		}
+		return connectionConfig, nil
 	}
 	config.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
 		session, err := config.DecryptTicket(ticket, state)

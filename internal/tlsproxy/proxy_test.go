@@ -224,6 +224,37 @@ func TestProxyDoesNotResumeTheSessionOfARemovedCertificate(t *testing.T) {
 	waitForCertificate(false)
 }
 
+func TestSessionIsNotResumedIfItsCertificateWasReplacedDuringTheHandshake(t *testing.T) {
+	p := startProxy(t, testTimeout, http.NotFoundHandler())
+	directory := p.Request.OutputDirectory
+	selector := &mtctls.FileSelector{KeyPath: filepath.Join(directory, certrequest.KeyFile), CertificatePaths: []string{filepath.Join(directory, certrequest.StandaloneFile)}}
+	listener := testutil.Must(tls.Listen("tcp", "127.0.0.1:0", newTLSConfig(selector)))
+	server := &http.Server{Handler: http.NotFoundHandler()}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	// In TLS 1.2 the server creates the ticket after the client has verified the certificate.
+	p.tlsConfig.MinVersion, p.tlsConfig.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+	p.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	var replacement []byte
+	p.tlsConfig.VerifyConnection = func(tls.ConnectionState) error {
+		if replacement != nil {
+			return nil
+		}
+		replacement = p.replaceCertificate(t)
+		return selector.Reload()
+	}
+	request := p.newRequest(http.MethodGet, "/", nil)
+	request.URL.Host = listener.Addr().String()
+	p.sendRequest(t, request, false)
+	for _, isResumed := range []bool{false, true} {
+		response, _ := p.sendRequest(t, request, false)
+		if isReplaced := bytes.Equal(response.TLS.PeerCertificates[0].Raw, replacement); !isReplaced || response.TLS.DidResume != isResumed {
+			t.Fatalf("isReplaced is %v and DidResume is %v, expected true and %v", isReplaced, response.TLS.DidResume, isResumed)
+		}
+	}
+}
+
 func TestProxyServesAClientThatNegotiatesHTTP10(t *testing.T) {
 	p := startProxy(t, testTimeout, http.HandlerFunc(discardBody))
 	p.tlsConfig.NextProtos = []string{"http/1.0"}
