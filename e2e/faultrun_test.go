@@ -25,9 +25,6 @@ import (
 type faultRun struct {
 	*chaos.Controls
 	t *testing.T
-	// subscriberClusters fail the test at a badNonce, until the first fault.
-	subscriberClusters []*testcluster.Cluster
-	hasHadFault        bool
 }
 
 // recordFaultRun runs procedure, and checks the history against the final logs. workloadFlags are those of "mtca-sim load".
@@ -46,7 +43,7 @@ func recordFaultRunWith(t *testing.T, config chaos.Config, procedure func(*fault
 	_, err := kong.Must(&config.Workload).Parse(slices.Concat(defaults, workloadFlags))
 	testutil.RequireNoError(t, err)
 	config.Procedure = func(controls *chaos.Controls) {
-		run := &faultRun{Controls: controls, t: t}
+		run := &faultRun{controls, t}
 		run.waitForEntries(1)
 		procedure(run)
 	}
@@ -82,10 +79,6 @@ func requireAudit(t *testing.T, result *chaos.Result) {
 
 func (r *faultRun) injectFault(kind string, targets ...string) *chaos.ActiveFault {
 	r.t.Helper()
-	r.hasHadFault = true
-	for _, cluster := range r.subscriberClusters {
-		cluster.AllowLostNonces()
-	}
 	fault, err := r.InjectFault(r.t.Context(), kind, targets...)
 	testutil.RequireNoError(r.t, err)
 	return fault
@@ -213,10 +206,6 @@ func (r *faultRun) newSubscriber(frontendIndex int, account *testcluster.Subscri
 	r.t.Helper()
 	cluster := &testcluster.Cluster{Endpoints: r.Endpoints, RetryRequests: true}
 	cluster.LoadBalancer.AddAddress(r.Endpoints.FrontendAddresses[frontendIndex])
-	if r.hasHadFault {
-		cluster.AllowLostNonces()
-	}
-	r.subscriberClusters = append(r.subscriberClusters, cluster)
 	subscriber := cluster.NewSubscriber(r.t)
 	if account != nil {
 		subscriber.Account = account.Account

@@ -256,6 +256,9 @@ func TestIncidentConcurrentFinalizationAndFrontendCrash(t *testing.T) {
 		waitForStatus(acme.StatusProcessing)
 		// Either frontend may have won, so both lose their memory, and no client repeats its request.
 		cancel()
+		// This uses up the survivor's nonce, the only one that a restarted frontend may reject.
+		_, _, err = survivor.Client.SignRequest(t.Context(), survivor.Account, order.URL, nil)
+		testutil.RequireNoError(t, err)
 		r.repairFaults(r.injectFault("kill", "frontend"), outage)
 		requests.Wait()
 		waitForStatus(acme.StatusValid)

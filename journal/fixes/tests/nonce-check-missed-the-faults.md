@@ -5,4 +5,6 @@
 **Cause.** A subscriber fails its test at a `badNonce` unless its `testcluster.Cluster` has had a fault or the response took a second. A recorded run injects its faults elsewhere, so that
 cluster never had one. A restarted frontend must reject the nonces of its earlier process.
 
-**Fix.** The run tells its subscribers of its first fault. Before it they are as strict, and the history still checks that no nonce is accepted twice.
+**Fix.** That test discards its one nonce from before the restart, so every `badNonce` still fails a recorded run's subscriber.
+
+**First attempt:** the run told its subscribers of its first fault. A review (model-labelled) judged that weaker, because a partition or a paused mirror then excused a lost nonce too.
