@@ -74,8 +74,8 @@ func (p *Probe) HasSucceededWithin(duration time.Duration) bool {
 
 // IsLinkBusy reports whether data is reaching the mirror's machine, behind which a probe may wait.
 func (p *Probe) IsLinkBusy() bool {
-	transport, isHTTP := p.transport.(*HTTPTransport)
-	return isHTTP && transport.isTransmitting()
+	transport, hasLink := p.transport.(interface{ IsTransmitting() bool })
+	return hasLink && transport.IsTransmitting()
 }
 
 // Err returns why the mirror does not respond, or nil.

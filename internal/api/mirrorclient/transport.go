@@ -126,9 +126,9 @@ func (t *HTTPTransport) Send(request *Request, done func(*Response, error)) {
 	go func() { done(t.roundTrip(request)) }()
 }
 
-// isTransmitting reports whether data is in flight on a connection that receives acknowledgments. A stopped server
+// IsTransmitting reports whether data is in flight on a connection that receives acknowledgments. A stopped server
 // acknowledges data only until its buffer is full, and then none is in flight.
-func (t *HTTPTransport) isTransmitting() bool {
+func (t *HTTPTransport) IsTransmitting() bool {
 	return t.path.hasConnection(func(state tcpState) bool { return state.hasDataInFlight && state.idleTime < checkTimeout })
 }
 
