@@ -23,5 +23,19 @@ their handshakes, but handshakes took only 7% of the frontend's profile. From ma
 
 Of the issued orders, 2 to 10% were late from one address in the runs on 3 cores, and 17 to 18% from many. Requests took up to 7.6 s. The timeouts of 5 and 5.5 s leave little for the time before a request is read, which is the likely cause; it was not measured.
 
+## The same in the model
+`frontendModel` gives 30% of the orders their own connection, another network and nine requests. It delivers every order at 0.97 of that mix's capacity.
+
+| Load | Delivered | Admitted orders with a rejected step | Longest request |
+|---|---|---|---|
+| 1.5 times the capacity | 72% | 0 | 5.2 s |
+| The same, with half of the CPU time for 5 s | 39% | 0.75% | 5.7 s |
+| The same, with a quarter | 31% | 0.73% | 6.8 s |
+
+With five requests for every order and 40% of own connections it delivered 89%, so the loss follows from the cost of the preferred orders. Rejected steps and requests over 6 s needed the shortage.
+After 30 s without a log, the model rejects 33,236 requests of 268,000 orders, far more than a real cluster, and admits every order later.
+
+Two known issues have no model. The late return of the full rate was the spread of single seconds on a busy machine, and the storm's 300 cores are CPU time, which only a benchmark measures.
+
 ## Not examined
 After the storm on separate machines, 50,000 concurrent reads of old orders piled up at the slowest shard, and their rate fell from 200,000/s to about 17,000/s. Reads have no window.

@@ -11,17 +11,18 @@ import (
 
 // The model's CPU times follow profiles of a cluster on 2 cores (journal/sustained-overload.md). An order takes orderCost.
 const (
-	modelRequestCount      = 5                     // newOrder, authorization, challenge, finalize and download
-	modelRejectionCost     = 43 * time.Microsecond // to read and respond to any request
-	modelHandlerCost       = orderCost/modelRequestCount - modelRejectionCost
-	modelHandshakeEstimate = 330 * time.Microsecond
-	modelHandshakeCost     = 600 * time.Microsecond
-	modelStepEstimate      = 150 * time.Microsecond
-	modelRoundInterval     = 250 * time.Millisecond
+	modelRequestCount         = 5                     // newOrder, authorization, challenge, finalize and download
+	ownConnectionRequestCount = 9                     // as certbot and Caddy make
+	modelRejectionCost        = 43 * time.Microsecond // to read and respond to any request
+	modelHandlerCost          = orderCost/modelRequestCount - modelRejectionCost
+	modelHandshakeEstimate    = 330 * time.Microsecond
+	modelHandshakeCost        = 600 * time.Microsecond
+	modelStepEstimate         = 150 * time.Microsecond
+	modelRoundInterval        = 250 * time.Millisecond
 	// The timeouts of "mtca-sim chaos".
 	modelRequestTimeout, modelOrderTimeout = 8 * time.Second, 15 * time.Second
 
-	floodAccount = 1 << 32
+	pooledNetwork, floodAccount = 1, 1 << 32
 )
 
 // interval repeats after period, unless that is 0.
@@ -43,6 +44,8 @@ type frontendModel struct {
 	// load and floodLoad are multiples of the capacity, from 1,000 accounts and from one.
 	load, floodLoad float64
 	isRetrying      bool
+	// ownConnectionShare is the share of the orders that use a new connection, from one of otherNetworks, and close it.
+	ownConnectionShare float64
 	// orderTimeout is modelOrderTimeout if it is 0.
 	orderTimeout time.Duration
 	// Calls wait for the end of an outage. During cpuShortage the CPU time is divided by cpuShortageDivisor, or by 2 if that is 0.
@@ -60,12 +63,15 @@ type frontendModel struct {
 	timers          map[time.Duration][]func()
 	runQueue        []modelJob
 	idleConnections []*Connection
+	otherNetworks   []uint64
 	startedCount    uint64
 
 	deliveredCount int
 	// Without the flood: all orders, and those that finished within 10 s and 2 s.
 	orderCount, onTimeCount, undelayedCount int
 	longestRequest                          time.Duration
+	// Of all orders, measured or not.
+	rejectedOrderCount, rejectedStepCount, admittedCount int
 }
 
 type modelJob struct {
@@ -77,6 +83,7 @@ type modelOrder struct {
 	client                   Client
 	id                       [16]byte
 	connection               *Connection
+	requestCount             int
 	arrivalTime, requestTime time.Duration
 }
 
@@ -95,6 +102,9 @@ func (m *frontendModel) run() {
 	m.controller, m.random, m.timers = NewController(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
 	m.controller.retries.hashKey = func(key requestKey) uint64 { return hashWithoutSeed(key.client.Account, key.payload) }
 	m.controller.priorities.hashStep = func(step Step) uint64 { return hashWithoutSeed(uint64(step.Number), step.Order[:]) }
+	if m.ownConnectionShare > 0 {
+		m.selectOtherNetworks()
+	}
 	accounts := rand.NewZipf(m.random, 1.01, 1, 999)
 	m.scheduleTick()
 	for dueCount := 0.0; m.elapsed < m.measured.end+m.orderTimeout; m.elapsed += time.Millisecond {
@@ -111,6 +121,16 @@ func (m *frontendModel) run() {
 		}
 		delete(m.timers, m.elapsed)
 		m.runCPUs()
+	}
+}
+
+// selectOtherNetworks selects networks with different hashes, because collisions would depend on the controller's random seed.
+func (m *frontendModel) selectOtherNetworks() {
+	usedHashes := map[uint64]bool{m.controller.priorities.hashNetwork(Client{Network: pooledNetwork}): true}
+	for network := uint64(pooledNetwork); len(usedHashes) < counterCount; network++ {
+		if hash := m.controller.priorities.hashNetwork(Client{Network: network}); !usedHashes[hash] {
+			usedHashes[hash], m.otherNetworks = true, append(m.otherNetworks, network)
+		}
 	}
 }
 
@@ -164,13 +184,17 @@ func (m *frontendModel) submitWork(work *Work, resume funcWaiter) {
 }
 
 func (m *frontendModel) startOrder(account uint64) {
-	order := &modelOrder{client: Client{1, account}, arrivalTime: m.elapsed, requestTime: m.elapsed}
+	order := &modelOrder{client: Client{pooledNetwork, account}, requestCount: modelRequestCount, arrivalTime: m.elapsed, requestTime: m.elapsed}
 	m.startedCount++
 	binary.BigEndian.PutUint64(order.id[:], m.startedCount)
 	if m.isMeasured(order) {
 		m.orderCount++
 	}
-	if len(m.idleConnections) == 0 {
+	if m.ownConnectionShare > 0 && m.random.Float64() < m.ownConnectionShare {
+		order.client.Network = m.otherNetworks[m.random.IntN(len(m.otherNetworks))]
+		order.requestCount = ownConnectionRequestCount
+	}
+	if len(m.idleConnections) == 0 || order.client.Network != pooledNetwork {
 		m.openConnection(order)
 		return
 	}
@@ -183,10 +207,16 @@ func (m *frontendModel) isMeasured(order *modelOrder) bool {
 	return order.client.Account != floodAccount && m.measured.contains(order.arrivalTime)
 }
 
+func (m *frontendModel) releaseConnection(order *modelOrder) {
+	if order.client.Network == pooledNetwork {
+		m.idleConnections = append(m.idleConnections, order.connection)
+	}
+}
+
 func (m *frontendModel) openConnection(order *modelOrder) {
 	order.connection, order.requestTime = new(Connection), m.elapsed
 	m.addJob(modelRejectionCost, func() {
-		m.submitWork(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: modelHandshakeEstimate, Connection: order.connection}, func(admitted bool) {
+		m.submitWork(&Work{Client: Client{Network: order.client.Network}, Kind: Handshake, Cost: modelHandshakeEstimate, Connection: order.connection}, func(admitted bool) {
 			switch waitTime := m.elapsed - order.requestTime; {
 			case m.elapsed-order.arrivalTime > m.orderTimeout:
 			case admitted && waitTime < modelRequestTimeout:
@@ -215,6 +245,7 @@ func (m *frontendModel) sendRequest(order *modelOrder, index int) {
 				return
 			}
 			if index == 0 {
+				m.admittedCount++
 				m.controller.BeginOrder(order.client)
 			}
 			m.addJob(modelHandlerCost/2, func() {
@@ -239,13 +270,18 @@ func (m *frontendModel) getReplyTime(index int) time.Duration {
 }
 
 func (m *frontendModel) handleRejection(order *modelOrder, index int, work *Work) {
+	if index == 0 {
+		m.rejectedOrderCount++
+	} else {
+		m.rejectedStepCount++
+	}
 	waitTime := m.elapsed - order.requestTime
 	m.longestRequest = max(m.longestRequest, waitTime)
 	order.requestTime = m.elapsed + time.Duration(work.SelectRetryAfter(waitTime, m.random.Uint32()))*time.Second
 	if m.isRetrying && order.requestTime-order.arrivalTime < m.orderTimeout {
 		m.addTimer(order.requestTime, func() { m.sendRequest(order, index) })
 	} else {
-		m.idleConnections = append(m.idleConnections, order.connection)
+		m.releaseConnection(order)
 	}
 }
 
@@ -256,13 +292,13 @@ func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 	}
 	switch latency := m.elapsed - order.arrivalTime; {
 	case latency > m.orderTimeout: // The client has closed its connection.
-	case index < modelRequestCount-1:
+	case index < order.requestCount-1:
 		m.controller.GrantCredit(order.id, 0)
 		m.sendRequest(order, index+1)
 	default:
 		m.controller.ReportCompletion(order.client, orderCost)
 		m.controller.ReportCertification(orderCost)
-		m.idleConnections = append(m.idleConnections, order.connection)
+		m.releaseConnection(order)
 		if m.measured.contains(m.elapsed) {
 			m.deliveredCount++
 		}

@@ -105,13 +105,72 @@ func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
 }
 
 // The scenario mirror-backlog misses by less, because a renewal costs more beside its download than an order of the model.
-func TestKnownIssueDownloadsAfterALongOutageMakeLaterOrdersLate(t *testing.T) {
-	t.Parallel()
+var runLongOutageOfTheLog = sync.OnceValue(func() *frontendModel {
 	model := newPeakLoadModel()
 	model.sequencerOutage, model.pollPeriod, model.orderTimeout = newFault(30*time.Second), 24*time.Second, 90*time.Second
 	model.measured = interval{start: model.sequencerOutage.end, end: model.sequencerOutage.end + 30*time.Second}
 	model.run()
-	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.85, Max: 0.89})
+	return model
+})
+
+func TestKnownIssueDownloadsAfterALongOutageMakeLaterOrdersLate(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, runLongOutageOfTheLog().checkOnTimeFraction(0.99), latePattern, testutil.Severity{Min: 0.85, Max: 0.89})
+}
+
+func TestKnownIssueRequestsAreRejectedWhileABacklogDrains(t *testing.T) {
+	t.Parallel()
+	model := runLongOutageOfTheLog()
+	var violation error
+	if model.rejectedOrderCount+model.rejectedStepCount > 0 {
+		violation = fmt.Errorf("%d new orders and %d steps were rejected, and %d orders were never admitted",
+			model.rejectedOrderCount, model.rejectedStepCount, int(model.startedCount)-model.admittedCount)
+	}
+	testutil.ExpectFailure(t, violation, `(\d+) new orders and 0 steps were rejected, and 0 orders were never admitted`, testutil.Severity{Min: 25_000, Max: 40_000})
+}
+
+// As in the storm mix, 30% of the orders have their own connection. stormMixCapacity is relative to that for pooled orders.
+const (
+	stormMixOwnConnectionShare = 0.3
+	ownConnectionOrderCost     = modelRejectionCost + modelHandshakeCost + orderCost*ownConnectionRequestCount/modelRequestCount
+	stormMixCapacity           = 1 / (1 + stormMixOwnConnectionShare*(float64(ownConnectionOrderCost)/float64(orderCost)-1))
+)
+
+func newStormMixModel(load float64) *frontendModel {
+	return &frontendModel{load: load * stormMixCapacity, ownConnectionShare: stormMixOwnConnectionShare, measured: newFault(10 * time.Second)}
+}
+
+func TestKnownIssueCostlyOrdersDisplaceCheaperOnesInAnOverload(t *testing.T) {
+	t.Parallel()
+	nearCapacity, overload := newStormMixModel(0.97), newStormMixModel(1.5)
+	nearCapacity.run()
+	testutil.RequireNoError(t, nearCapacity.checkOnTimeFraction(1))
+	overload.run()
+	testutil.ExpectFailure(t, checkDeliveredFraction(overload.getDeliveredFraction()/stormMixCapacity), undeliveredPattern, testutil.Severity{Min: 0.68, Max: 0.76})
+}
+
+// runOverloadWithCPUShortage has a host that withholds CPU time, as that of most measured overloads did.
+var runOverloadWithCPUShortage = sync.OnceValue(func() *frontendModel {
+	model := newStormMixModel(1.5)
+	model.cpuShortage, model.cpuShortageDivisor = newFault(5*time.Second), 4
+	model.run()
+	return model
+})
+
+func TestKnownIssueOverloadRejectsStepsOfAdmittedOrders(t *testing.T) {
+	t.Parallel()
+	model := runOverloadWithCPUShortage()
+	var violation error
+	if model.rejectedStepCount > 0 {
+		violation = fmt.Errorf("%.4f of the admitted orders had a step rejected", float64(model.rejectedStepCount)/float64(model.admittedCount))
+	}
+	testutil.ExpectFailure(t, violation, `([\d.]+) of the admitted orders had a step rejected`, testutil.Severity{Min: 0.004, Max: 0.01})
+}
+
+func TestKnownIssueWaitsForTheCPUExtendRequestsBeyondSixSeconds(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, runOverloadWithCPUShortage().checkRequestTime(),
+		`a request was without a response for ([\d.]+)s, expected at most 6 s`, testutil.Severity{Min: 6.2, Max: 7.5})
 }
 
 func TestRequestAfterALateHandshakeGetsAResponseWithinSixSeconds(t *testing.T) {

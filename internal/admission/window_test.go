@@ -151,6 +151,35 @@ func TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds(t *testing.T) {
 	}
 }
 
+func TestNoOrderWaitsThreeSecondsAfterCongestion(t *testing.T) {
+	for _, duration := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		for name, fault := range map[string]struct{ stall, delay time.Duration }{"stall": {stall: duration}, "delay": {delay: 2 * time.Second}} {
+			runWithBackend(t, fmt.Sprint(name, " for ", duration), func(t *testing.T, backend *modelBackend, orders *sync.WaitGroup) {
+				offerOrdersAndCountWaiters := func(duration time.Duration) int {
+					backend.offerOrders(orders, Client{}, backendCapacity/2, duration)
+					backend.window.mutex.Lock()
+					defer backend.window.mutex.Unlock()
+					return backend.window.queue.Len()
+				}
+				usualDelay := backend.delay
+				offerOrdersAndCountWaiters(15 * time.Second)
+				backend.change(fault.stall, usualDelay+fault.delay)
+				if offerOrdersAndCountWaiters(duration) == 0 {
+					t.Error("no order waits under congestion")
+				}
+				backend.change(0, usualDelay)
+				if count := offerOrdersAndCountWaiters(3 * time.Second); count > 0 {
+					t.Errorf("%d orders still wait 3 s after the congestion, expected none", count)
+				}
+				after := backend.offerOrders(orders, Client{}, backendCapacity/2, 10*time.Second)
+				if orders.Wait(); after.onTime != after.offered {
+					t.Errorf("later orders had %+v, expected all on time", *after)
+				}
+			})
+		}
+	}
+}
+
 func TestWindowRecoversFromAStall(t *testing.T) {
 	for stall, allowsRejections := range map[time.Duration]bool{1500 * time.Millisecond: false, 20 * time.Second: true} {
 		runWithBackend(t, stall.String(), func(t *testing.T, backend *modelBackend, orders *sync.WaitGroup) {
