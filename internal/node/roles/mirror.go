@@ -35,7 +35,15 @@ func (e *Environment) startMirror() (*Role, error) {
 		status, err := server.DiscardPending(request.Origin)
 		return &status, err
 	})
-	mirror.OverrideMinimumSizes.Handle(e.Admin, func(_ context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
+	mirror.OverrideMinimumSizes.Handle(e.Admin, func(ctx context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
+		for _, log := range e.listMirrorMaintenance(server, *cas.Load()) {
+			if !slices.Contains(request.Origins, log.Origin) {
+				continue
+			}
+			if err := maintenance.CheckPeerBranches(ctx, log); err != nil {
+				return nil, fmt.Errorf("the minimum size of %s cannot be overridden: %w", log.Origin, err)
+			}
+		}
 		return &admin.Empty{}, server.OverrideMinimumSizes(request.Origins...)
 	})
 	e.Logs.StartMaintenance(e.Loop, e.Logger, e.Registry, func() []maintenance.Log { return e.listMirrorMaintenance(server, *cas.Load()) })

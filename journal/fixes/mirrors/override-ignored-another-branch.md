@@ -1,0 +1,13 @@
+# `override-floor` ignored a peer's other branch
+
+**Found by** an independent test of the core (model-labelled). A CA signed two branches. The mirror on the minority's branch restarted, and the override succeeded in both states for which the manual prescribes it.
+
+**Cause.** The command refused only if the minimum size had already shown a conflict. Without the CA the mirror stores no peer's checkpoint, and below its minimum size it compares no root.
+
+**Fix.** The command first reads each peer's checkpoint, and compares the roots of the smaller of the two sizes. A larger peer's tiles are authenticated by its checkpoint.
+
+**Rejected.** Refusing while a peer does not respond: the command exists for logs whose other copies may be gone too.
+
+**Cost.** Up to 10 s for each log.
+
+**Test.** `TestOnlyAProvenBranchOfAPeerIsAConflict`. The finder's two cases are now refused on real processes.
