@@ -202,6 +202,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [A fifth of the storm, on a fifth of 300 cores](storm-table-2.md)
 - [The full storm after the speed work](storm-table-3.md)
 - [The full storm with room for slow hosts](storm-table-4.md)
+- [The full storm on the final code](storm-table-5.md)
 - [The renewal storm on 8 cores](eight-cores.md)
 
 ## Tests and reviews

@@ -435,7 +435,7 @@ mirrors = {format_nodes("mirror", format_mirror)}
         self.rename_histories("clients-*")
         try:
             self.run_simulator(
-                "load", "--storm-mix", "--renewal-fraction=1", "--population", self.node_directory, "--renewed-count", arguments.renewed_count,
+                "load", "--storm-mix", "--renewal-fraction", arguments.renewal_fraction, "--population", self.node_directory, "--renewed-count", arguments.renewed_count,
                 "--instance", instance, "--generators", ",".join(generators), "--rate", arguments.rate / len(generators), "--max-in-flight=100000",
                 "--start-at", format_time(arguments.start_at), f"--warm-up={arguments.warm_up}s", f"--ramp={arguments.warm_up / 2}s", f"--duration={arguments.duration}s",
                 "--directory", self.get_acme_url() + "/directory", "--frontends", ",".join(frontends),
@@ -693,6 +693,7 @@ def main() -> None:
     parser.add_argument("--frontend-count", type=int, help="start, run and report: use only this many frontends; the others' machines need not exist")
     parser.add_argument("--duration", type=int, default=785, help="run: seconds after the warm-up")
     parser.add_argument("--renewed-count", type=int, default=0, help="run: number of certificates that earlier runs have renewed")
+    parser.add_argument("--renewal-fraction", type=float, default=1, help="run: share of the orders that renew; 0 needs no unrenewed certificate")
     parser.add_argument("--kill", action="append", default=[], type=parse_fault, metavar="SECONDS:TARGET",
                         help="run: kill a node, or the leader of a group, this long after the warm-up")
     parser.add_argument("--restart-delay", type=int, default=30, help="run: seconds until it is started again")
