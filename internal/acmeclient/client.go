@@ -40,7 +40,7 @@ type Client struct {
 	encoder jwsEncoder
 }
 
-// ConnectionError reports that a request got no response. The server may have processed it.
+// ConnectionError reports that a request got no response, or status 408. The server may have processed it.
 type ConnectionError struct {
 	URL string
 	Err error
@@ -160,6 +160,9 @@ func (c *Client) SendRequest(ctx context.Context, request Request) (*Response, e
 	c.nonce = cmp.Or(response.Nonce, c.nonce)
 	if response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
+	}
+	if response.StatusCode == http.StatusRequestTimeout { // RFC 9110, Section 15.5.9 allows a repetition.
+		return nil, &ConnectionError{URL: request.URL, Err: errors.New("the server did not receive the complete request in time (HTTP 408)")}
 	}
 	var problem acme.Problem
 	if json.Unmarshal(response.Body, &problem) != nil || problem.Type == "" {

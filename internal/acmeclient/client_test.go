@@ -61,6 +61,7 @@ func TestRetries(t *testing.T) {
 		{"bad nonce and lost connection", []Response{badNonce, {}, success}, false, true, 3, 0},
 		{"endless bad nonces", []Response{badNonce}, true, false, 1 + maxNonceRetries, 0},
 		{"dead server", []Response{{}}, false, false, 1 + maxConnectionRetries, 0},
+		{"incomplete request", []Response{{StatusCode: http.StatusRequestTimeout}, success}, false, true, 2, 0},
 		{"rejection", []Response{overloaded, success}, false, false, 1, 0},
 		{"rejection with Retry", []Response{overloaded, success}, true, true, 2, 7 * time.Second},
 		{"Retry-After beyond the deadline", []Response{overloaded}, true, false, 3, 14 * time.Second},
