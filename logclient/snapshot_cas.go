@@ -31,7 +31,11 @@ const reserveProbeTimeout = 5 * time.Second
 // is both an error and a snapshot, which keeps their previous parts, so that one CA's outage withholds no revocation of another.
 // With a snapshot that has no part for a CA, a verifier accepts only the certificates that this CA issues later.
 func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
-	previousParts, err := previous.SplitByCA(policy)
+	retained := previous
+	if previous != nil && previous.CAID != "" && len(previous.FurtherCAs) == 0 && policy.FindCA(previous.CAID) == nil {
+		retained = nil // SplitByCA would reject one of version 1, which has no time.
+	}
+	previousParts, err := retained.SplitByCA(policy)
 	if err != nil {
 		return nil, fmt.Errorf("the previous %w", err)
 	}

@@ -134,6 +134,23 @@ func TestSnapshotOfALostCAVerifiesAndRefreshesAfterTheTakeover(t *testing.T) {
 	}
 }
 
+// A snapshot of version 1 has no time, so only a verifier must reject it.
+func TestFirstVersionSnapshotOfARetiredCAIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	further, server := f.AddFurtherCA(true)
+	f.Policy = further.Policy
+	log := further.NewLog(1)
+	certificate := issueAt(log, time.Now())
+	server.Publish(log, testlog.View{})
+	previous := &verify.Snapshot{Version: 1, CAID: testlog.ID}
+	if _, err := f.Policy.NewVerifier(previous); err == nil {
+		t.Error("the verifier accepts a snapshot without a time or a trusted CA")
+	}
+	snapshot, err := f.updateSnapshot(t, previous, time.Time{})
+	testutil.RequireNoError(t, err)
+	requireVerification(t, f.Policy, snapshot, certificate, nil)
+}
+
 func TestUnresponsiveCAWithholdsNoRevocationOfAnother(t *testing.T) {
 	f := newFixture(t)
 	further, server := f.AddFurtherCA(false)
