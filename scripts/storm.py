@@ -693,7 +693,7 @@ def main() -> None:
     parser.add_argument("--frontend-count", type=int, help="start, run and report: use only this many frontends; the others' machines need not exist")
     parser.add_argument("--duration", type=int, default=785, help="run: seconds after the warm-up")
     parser.add_argument("--renewed-count", type=int, default=0, help="run: number of certificates that earlier runs have renewed")
-    parser.add_argument("--renewal-fraction", type=float, default=1, help="run: share of the orders that renew; 0 needs no unrenewed certificate")
+    parser.add_argument("--renewal-fraction", type=float, default=1, help="run: share of the orders that renew, above 0")
     parser.add_argument("--kill", action="append", default=[], type=parse_fault, metavar="SECONDS:TARGET",
                         help="run: kill a node, or the leader of a group, this long after the warm-up")
     parser.add_argument("--restart-delay", type=int, default=30, help="run: seconds until it is started again")
