@@ -303,6 +303,37 @@ func TestCertificateThatWasNotSavedIsNotOrderedAgain(t *testing.T) {
 	}
 }
 
+func TestFailureOfRenewalInformationKeepsARevokedCertificateDue(t *testing.T) {
+	var orderCount atomic.Int64
+	counter := countFinalizations(&orderCount)
+	var revokedID atomic.Value
+	var isUnavailable atomic.Bool
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		switch {
+		case filepath.Base(request.URL.Path) != revokedID.Load():
+			counter(writer, request, next)
+		case isUnavailable.Swap(true):
+			writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+		default:
+			writeEndedWindow(writer)
+		}
+	})
+	config.CheckInterval = time.Hour
+	revoked := runAndLoad(t, config).Leaf
+	revokedID.Store(formatCertificateID(revoked))
+	r := newRequester(config)
+	r.Verifier = testutil.Must(testlog.NewCA(t, mtc.SchemeEd25519Padded).Policy.NewVerifier(nil))
+	if _, _, err := r.updateCertificate(t.Context()); err == nil {
+		t.Fatal("the verifier has accepted the replacement")
+	}
+	r.Verifier = nil
+	saved, _, err := r.updateCertificate(t.Context())
+	testutil.RequireNoError(t, err)
+	if isKept := testutil.Must(r.loadLeaf(StandaloneFile)).Equal(revoked); isKept || saved.isUsable || orderCount.Load() != 2 {
+		t.Errorf("after %d orders, the revoked certificate is kept: %t, and usable: %t; expected 2 orders and neither", orderCount.Load(), isKept, saved.isUsable)
+	}
+}
+
 // stalledServer is a CA whose orders seem to stay processing. An attempt ends at its third request for the order, which stands for its timeout.
 type stalledServer struct {
 	*requester

@@ -44,6 +44,13 @@ type assessment struct {
 	pollInterval time.Duration
 }
 
+// knownWindow is what the last renewal information said about the certificate with id.
+type knownWindow struct {
+	id          string
+	renewalTime time.Time
+	isUsable    bool
+}
+
 // assessCertificate decides on the saved certificate leaf, which may be nil, and whose order is state.
 func (r *requester) assessCertificate(ctx context.Context, leaf *x509.Certificate, state orderState) (result assessment) {
 	if leaf == nil {
@@ -60,6 +67,10 @@ func (r *requester) assessCertificate(ctx context.Context, leaf *x509.Certificat
 	id := formatCertificateID(leaf)
 	if info, retryAfter, err := r.fetchRenewalInfo(ctx, id); err != nil {
 		fmt.Fprintf(r.Output, "Renewal information is unavailable, so a revocation would go unnoticed: %v\n", err)
+		if known := r.lastWindow; known.id == id { // A certificate that was due stays due.
+			result.renewalTime = slices.MinFunc([]time.Time{result.renewalTime, known.renewalTime}, time.Time.Compare)
+			result.isUsable = result.isUsable && known.isUsable
+		}
 	} else {
 		// The last sixth of the lifetime is left for retries, whatever the server suggests.
 		result.pollInterval = max(retryAfter, minPollInterval)
@@ -68,6 +79,7 @@ func (r *requester) assessCertificate(ctx context.Context, leaf *x509.Certificat
 		isMoved := info.SuggestedWindow.Start.Unix() != state.WindowStart || info.ExplanationURL != "" ||
 			info.SuggestedWindow.Start.Before(leaf.NotBefore.Add(lifetime/3-time.Second))
 		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End) && !isMoved
+		r.lastWindow = knownWindow{id, result.renewalTime, result.isUsable}
 		result.windowStart = info.SuggestedWindow.Start.Unix()
 		if isOwned { // Also after a change or an interrupted run, because only a replacement is exempt from the name set limit.
 			result.replaces, result.isChanged = id, !isUnchanged

@@ -70,6 +70,8 @@ type requester struct {
 	earliestRenewal time.Time
 	// unsaved is the last order, if it is valid or processing, and its certificate was not saved. Otherwise it is nil.
 	unsaved *unsavedOrder
+	// lastWindow applies while requests for renewal information fail.
+	lastWindow knownWindow
 }
 
 func newRequester(config Config) *requester {
