@@ -16,7 +16,7 @@ and logged further orders. Those would get a second leaf, whereas now they only 
 | No later log exists | The original can continue the same log, after `--dismiss-claim` or when its archive returns. |
 | No node has more than at the halt | The time exists for entries that no responding node shows, such as a delayed upload whose seal record is on an omitted reader. |
 
-So with an omitted or rolled-back node, both cases give the same inputs, and an invalid order is the safe result. If every node responds, the third test would work. It needs a survey of all nodes at the halt, which the first
+So with an omitted or rolled-back node, both cases give the same inputs, and an invalid order is the safe result. If every node responds and none was rolled back, the third test would work, but a node that returns from the same backup looks unchanged. The test also needs a survey of all nodes at the halt, which the first
 contradiction now ends, and a stored result. That was not built: the subscriber only has to order again, and a mistake gives a second leaf.
 
 **Cost.** One more command for each halt.
