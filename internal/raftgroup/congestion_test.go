@@ -43,11 +43,42 @@ func TestLeaderWithACongestedLinkToItsClientsTransfersOnce(t *testing.T) {
 	}
 }
 
+// The connections that share a congested link stall at different times.
+func TestLeaderTransfersIfItsClientsAreDelayedAlternately(t *testing.T) {
+	g := startProbedGroup(t, 3)
+	preferred := g.members[0]
+	isDelayed := func(member *testMember) bool { return member == preferred && isLeading(member) }
+	for i := range 3 {
+		g.After(time.Duration(i)*2*time.Second, func() { g.delayReplies(400*time.Millisecond, g.clients[i%2:][:1], isDelayed) })
+	}
+	if count := g.countLeaderChanges(6 * time.Second); count != 1 {
+		t.Errorf("%d changes of leader within 6s, expected one", count)
+	}
+}
+
+// A connection that loses no packet waits only for the queue of the link.
+func TestLeaderTransfersIfAShortDelayConfirmsALongOne(t *testing.T) {
+	g := startProbedGroup(t, 3)
+	preferred := g.members[0]
+	isDelayed := func(member *testMember) bool { return member == preferred && isLeading(member) }
+	g.delayReplies(130*time.Millisecond, g.clients, isDelayed)
+	g.After(time.Second, func() { g.delayReplies(800*time.Millisecond, g.clients[:1], isDelayed) })
+	if count := g.countLeaderChanges(6 * time.Second); count != 1 {
+		t.Errorf("%d changes of leader within 6s, expected one", count)
+	}
+}
+
 func TestSlowClientsCauseNoTransfer(t *testing.T) {
 	const delay = 800 * time.Millisecond
 	faults := map[string]func(probedGroup){
 		"links of all replicas":  func(g probedGroup) { g.delayReplies(delay, g.clients, func(*testMember) bool { return true }) },
 		"queue of a busy leader": func(g probedGroup) { g.delayReplies(250*time.Millisecond, g.clients, isLeading) },
+		"one client of two":      func(g probedGroup) { g.delayReplies(delay, g.clients[:1], isLeading) },
+		"two clients of four": func(g probedGroup) {
+			g.addClient(0)
+			g.addClient(0)
+			g.delayReplies(delay, g.clients[2:], isLeading)
+		},
 		"one client of three": func(g probedGroup) {
 			g.addClient(0)
 			g.delayReplies(delay, g.clients[2:], isLeading)
@@ -79,5 +110,14 @@ func TestTransfersBackOffIfEveryLeaderCongestsItsLink(t *testing.T) {
 	g.delayReplies(800*time.Millisecond, g.clients, isLeading)
 	if count := g.countLeaderChanges(20 * time.Minute); count > 15 {
 		t.Errorf("%d changes of leader in 20 minutes, expected at most 15", count)
+	}
+}
+
+// A queue in the link of a client delays only its busy connections, which are those to the leaders.
+func TestKnownIssueCongestedLinksOfMostFrontendsMoveLeaders(t *testing.T) {
+	g := startProbedGroup(t, 3)
+	g.delayReplies(800*time.Millisecond, g.clients, isLeading)
+	if count := g.countLeaderChanges(time.Minute); count != 2 {
+		t.Errorf("%d changes of leader in the first minute, expected the recorded 2", count)
 	}
 }

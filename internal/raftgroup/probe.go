@@ -22,10 +22,13 @@ const (
 	// A group is busy for busyTime after entries were applied in two ticks at most maxBusyGap apart.
 	busyTime   = 5 * time.Second
 	maxBusyGap = 2 * time.Second
-	// A round trip is an outlier from minReplyDelay, and from outlierFactor times the delays that are common to all replicas.
-	// Load causes smaller ones (journal/fixes/replication/congested-leader-kept-leading.md).
+	// A round trip is an outlier from minOutlier, and from outlierFactor times the delays that are common to all replicas. Load causes
+	// those below minReplyDelay too, so they only confirm longer ones (journal/fixes/replication/congested-leader-kept-leading.md).
+	minOutlier    = 50 * time.Millisecond
 	minReplyDelay = 300 * time.Millisecond
 	outlierFactor = 10
+	// outlierWindow covers the time between the stalls of the connections that share a congested link.
+	outlierWindow = 5 * time.Second
 )
 
 // GetProbeInterval returns the interval at which the owner must check what it reports as CauseDependency.
@@ -48,8 +51,9 @@ type probeServer struct {
 	clients map[string]probeClient
 }
 
-// probeClient has the time at which a node's next probe is overdue, and its last probeRequest.ReplyDelay.
-type probeClient struct{ deadline, replyDelay time.Duration }
+// probeClient has the time at which a node's next probe is overdue, its last probeRequest.ReplyDelay, and the end of the
+// outlierWindow of the last one that was not 0.
+type probeClient struct{ deadline, replyDelay, outlierExpiry time.Duration }
 
 func (p *probeServer) markBusy(now time.Duration) { p.busyDeadline.Store(int64(now + busyTime)) }
 
@@ -62,25 +66,35 @@ func (p *probeServer) handleProbe(request *probeRequest, reply func(*probeReply,
 	r := p.replica
 	if request.Client != "" {
 		p.mutex.Lock()
-		deadline := r.config.Loop.Monotonic() + min(request.Interval, idleProbeInterval) + callTimeout
-		p.clients[request.Client] = probeClient{deadline: deadline, replyDelay: min(request.ReplyDelay, callTimeout)}
+		now, client := r.config.Loop.Monotonic(), p.clients[request.Client]
+		client.deadline = now + min(request.Interval, idleProbeInterval) + callTimeout
+		client.replyDelay = min(request.ReplyDelay, callTimeout)
+		if client.replyDelay > 0 {
+			client.outlierExpiry = now + outlierWindow
+		}
+		p.clients[request.Client] = client
 		p.mutex.Unlock()
 	}
 	reply(&probeReply{Leader: r.Status().Leader, Interval: r.GetProbeInterval()}, nil)
 }
 
 // measureClients returns the number of nodes whose next probe is not overdue, and the reply delay that at least half of them report.
+// That is 0 unless a majority has reported an outlier within outlierWindow, because a client's own congested link causes the same report.
 func (p *probeServer) measureClients(now time.Duration) (clientCount int, replyDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	maps.DeleteFunc(p.clients, func(_ string, client probeClient) bool { return client.deadline < now })
 	var delays []time.Duration
+	affectedCount := 0
 	for _, client := range p.clients {
-		if client.replyDelay > 0 {
+		if client.outlierExpiry > now {
+			affectedCount++
+		}
+		if client.replyDelay >= minReplyDelay {
 			delays = append(delays, client.replyDelay)
 		}
 	}
-	if halfCount := max((len(p.clients)+1)/2, 1); len(delays) >= halfCount {
+	if halfCount := (len(p.clients) + 1) / 2; len(delays) >= halfCount && 2*affectedCount > len(p.clients) {
 		slices.Sort(delays)
 		replyDelay = delays[len(delays)-halfCount]
 	}
@@ -173,7 +187,7 @@ func (p *Prober) listReplyDelays(replicaCount int) []time.Duration {
 	}
 	commonDelay := max(slices.Sorted(slices.Values(p.roundTrips))[replicaCount/2], slices.Max(p.timerDelays))
 	for i, roundTrip := range p.roundTrips {
-		if roundTrip >= max(minReplyDelay, outlierFactor*commonDelay) {
+		if roundTrip >= max(minOutlier, outlierFactor*commonDelay) {
 			delays[i] = roundTrip
 		}
 	}

@@ -36,5 +36,24 @@ A sequencer's clients are mostly idle, so its congested link to the shards' lead
 
 **Tests.** `TestLeaderWithACongestedLinkToItsClientsTransfersOnce`, `TestSlowClientsCauseNoTransfer`, `TestTransfersBackOffIfEveryLeaderCongestsItsLink`.
 
-**Open, and caused by this fix.** An independent test (model-labelled) gave one of two frontends a link of 500 kbit/s from all replicas. Both shards moved their leaders, 2 and 3 times in two runs, against none before.
+## The congested link of one frontend
+
+**Caused by this fix.** An independent test (model-labelled) gave one of two frontends a link of 500 kbit/s from all replicas. Both shards moved their leaders, 2 and 3 times in two runs, against none before.
 The median does not exclude the client's own link, because the queue is in the busy connection. 97.4 and 97.7% of the orders took at most 10 s, against 98.3%.
+
+**Fix.** One more condition, so it can only remove transfers: a majority of the clients must have reported an outlier within 5 s. For that purpose 50 ms suffice.
+
+| Version | Transfers with one frontend's link at 500 kbit/s | Seconds until the transfer with the leader's link at 600 kbit/s |
+|---|---|---|
+| Before | 3 | 3.5, 3.6, 4.1, 4.6, 4.8, 5.6, 5.9, 9.1 |
+| A majority with 300 ms within 5 s (discarded) | 0, 0, 0 | 6.1, 9.9, 11.0, 12.3 |
+| A majority with 50 ms within 5 s | 0, 0, 0 | 3.6, 4.1, 5.1, 6.1 |
+
+Each figure is one run with two frontends on busy, shared CPUs. In the last column, the old version ran beside a new one. The discarded version delivered only 83 to 99% of the orders within 10 s, against over 99.5% now.
+My explanation is that one connection stalls in retransmissions while the other waits only for the link's queue, which was 130 ms long.
+
+**Tests.** Two new cases of `TestSlowClientsCauseNoTransfer` fail without the condition. `TestLeaderTransfersIfItsClientsAreDelayedAlternately` and `TestLeaderTransfersIfAShortDelayConfirmsALongOne` keep it from becoming stricter.
+
+**Open.** If the links of most frontends are congested, or that of the only one, no report tells them from the leader's. The leadership then moves twice in the first minute, and 12 times in 20 minutes
+(`TestKnownIssueCongestedLinksOfMostFrontendsMoveLeaders`). The same test found one transfer in six plain overloads, which this condition need not prevent. A longer backoff after a transfer that has not helped would
+share its counter with the transfers for a slow disk or a partition, and delay those. Removing the signal would restore the worse bug, in which deliveries fell to a twentieth.
