@@ -45,7 +45,7 @@ func (a *auditHandlers) respondToSearch(request *audit.FindRequest, reply func(*
 	default:
 		a.searchCount++
 		readPage := a.shard.state.Trails.StartSearch(request)
-		queueSnapshotRead(&a.shard.reads, new(readQueue), func(_ *state.State, snapshot writebuffer.Reader) (*audit.Page, error) {
+		queueSnapshotRead(&a.shard.reads, new(readQueue), 0, func(_ *state.State, snapshot writebuffer.Reader) (*audit.Page, error) {
 			return readPage(snapshot)
 		}, func(page *audit.Page, err error) {
 			a.searchCount--

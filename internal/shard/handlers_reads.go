@@ -56,7 +56,7 @@ func (r *readScheduler) respondWithOrderList(request *shardapi.ListOrdersRequest
 }
 
 func (r *readScheduler) respondWithIssuance(position *shardapi.Position, reply func(*shardapi.IssuanceReply, error)) error {
-	queueSnapshotRead(r, &r.pointReads, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
+	queueSnapshotRead(r, &r.pointReads, 0, func(view *state.State, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
 		return view.Streams.ReadIssuanceReply(reader, *position)
 	}, reply)
 	return nil
@@ -71,7 +71,7 @@ func (r *readScheduler) respondToIssuanceSearch(request *shardapi.SerialRequest,
 
 func (r *readScheduler) respondWithControl(request *shardapi.ControlRequest, reply func(*shardapi.ControlReply, error)) error {
 	overrideID := r.replica.GetOverrideID()
-	queueSnapshotRead(r, &r.pointReads, func(view *state.State, reader writebuffer.Reader) (*shardapi.ControlReply, error) {
+	queueSnapshotRead(r, &r.pointReads, 0, func(view *state.State, reader writebuffer.Reader) (*shardapi.ControlReply, error) {
 		return view.ReadControl(reader, request, overrideID)
 	}, reply)
 	return nil
@@ -83,7 +83,8 @@ func (r *readScheduler) respondWithOrigins(request *shardapi.OriginsRequest, rep
 		reply(nil, fmt.Errorf("%w: expected ascending serial numbers that span at most %d", rpc.ErrRejected, shardapi.MaxOriginSpan))
 		return nil
 	}
-	queueOrderRead(r, func(view *state.State, reader writebuffer.Reader) (*shardapi.OriginList, error) {
+	// A rejection would end an operator's search, which has only one request in progress.
+	queueSnapshotRead(r, &r.orderReads, 0, func(view *state.State, reader writebuffer.Reader) (*shardapi.OriginList, error) {
 		return view.Streams.ListOrigins(reader, request.CAIndex, serials)
 	}, reply)
 	return nil

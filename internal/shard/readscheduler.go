@@ -20,9 +20,9 @@ const (
 	// A goroutine runs a batch of reads in sequence, each of which may wait for the disk several times. maxRunningBatches
 	// of one queue saturate a solid-state disk.
 	minBatchReads, maxRunningBatches = 8, 16
-	// maxNewOrderWait is how long a new order may wait for the loop and the disk. It is half of an attempt's timeout: with longer
+	// maxReadWait is how long a new order or the read of an older one may wait. It is half of an attempt's timeout: with longer
 	// waits, a shard works only for callers that have given up, and their repetitions keep its queue full (journal/shard-overload.md).
-	maxNewOrderWait = 1500 * time.Millisecond
+	maxReadWait = 1500 * time.Millisecond
 	// maxPrefetchBacklog is the length of a queue from which a replica prefetches no order.
 	maxPrefetchBacklog = 1024
 )
@@ -30,7 +30,7 @@ const (
 var (
 	errStateReplaced = fmt.Errorf("%w: the replica has reloaded its state", rpc.ErrUnavailable)
 	errCallExpired   = fmt.Errorf("%w: the timeout of the call has passed in a queue", rpc.ErrUnavailable)
-	errReadExpired   = fmt.Errorf("%w: a new order has waited for its reads for over %v", rpc.ErrOverloaded, maxNewOrderWait)
+	errReadExpired   = fmt.Errorf("%w: the request has waited for its reads for over %v", rpc.ErrOverloaded, maxReadWait)
 )
 
 // queuedRead belongs to a request that has passed its linearizable read or its command, or that prepares a command.
@@ -73,18 +73,18 @@ func (r *readScheduler) setCallDeadline(deadline time.Duration) (previous time.D
 
 // queueRead calls read with a view whose keys are at least as new as the applied state, but not of one moment.
 func (r *readScheduler) queueRead(queue *readQueue, read func(writebuffer.Reader) error, done func(error)) {
-	r.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }, done)
+	r.queueBufferRead(queue, 0, func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }, done)
 }
 
-// queueNewOrderRead is queueRead for an order that has already waited for elapsed. It rejects the order after maxNewOrderWait.
+// queueNewOrderRead is queueRead for an order that has already waited for elapsed. It rejects the order after maxReadWait.
 func (r *readScheduler) queueNewOrderRead(elapsed time.Duration, read func(writebuffer.Reader) error, done func(error)) {
 	readLatest := func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }
 	r.replica.SetPreparing(true)
-	r.appendRead(&r.newOrderReads, queuedRead{read: readLatest, done: done, deadline: r.loop.Monotonic() - elapsed + maxNewOrderWait})
+	r.appendRead(&r.newOrderReads, queuedRead{read: readLatest, done: done, deadline: r.loop.Monotonic() - elapsed + maxReadWait})
 }
 
-func (r *readScheduler) queueBufferRead(queue *readQueue, read func(*writebuffer.Buffer) error, done func(error)) {
-	r.appendRead(queue, queuedRead{read: read, done: done})
+func (r *readScheduler) queueBufferRead(queue *readQueue, deadline time.Duration, read func(*writebuffer.Buffer) error, done func(error)) {
+	r.appendRead(queue, queuedRead{read: read, done: done, deadline: deadline})
 }
 
 func (r *readScheduler) appendRead(queue *readQueue, added queuedRead) {
@@ -196,9 +196,12 @@ func respondOffLoop[Request, Reply any](r *readScheduler, read func(writebuffer.
 }
 
 // queueSnapshotRead replies with the result of read, which runs off the loop on a snapshot, without the order cache and the counters.
-func queueSnapshotRead[Reply any](r *readScheduler, queue *readQueue, read func(*state.State, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
+// deadline is as in queuedRead.
+func queueSnapshotRead[Reply any](
+	r *readScheduler, queue *readQueue, deadline time.Duration, read func(*state.State, writebuffer.Reader) (*Reply, error), reply func(*Reply, error),
+) {
 	var result *Reply
-	r.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error {
+	r.queueBufferRead(queue, deadline, func(buffer *writebuffer.Buffer) error {
 		return buffer.ReadSnapshot(func(snapshot writebuffer.View) error {
 			view, err := r.state.OpenView(snapshot)
 			if err == nil {
@@ -209,11 +212,11 @@ func queueSnapshotRead[Reply any](r *readScheduler, queue *readQueue, read func(
 	}, func(err error) { replyWithResult(reply, result, err) })
 }
 
-// queueOrderRead is queueSnapshotRead for the reads of older orders.
+// queueOrderRead is queueSnapshotRead for the reads of older orders. It rejects one that has not started after maxReadWait.
 func queueOrderRead[Reply any](r *readScheduler, read func(*state.State, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
 	if len(r.orderReads.reads) >= maxQueuedOrderReads {
 		reply(nil, fmt.Errorf("%w: %d reads of older orders are queued", rpc.ErrOverloaded, maxQueuedOrderReads))
 		return
 	}
-	queueSnapshotRead(r, &r.orderReads, read, reply)
+	queueSnapshotRead(r, &r.orderReads, r.loop.Monotonic()+maxReadWait, read, reply)
 }

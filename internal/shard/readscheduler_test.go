@@ -10,7 +10,9 @@ import (
 	"heliotrope.example/mtca/internal/api/shardapi"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/state"
 	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
@@ -90,10 +92,53 @@ func TestReadsOfNewOrdersKeepTheirThroughputAndEndInTime(t *testing.T) {
 				f.environment.Run(time.Second / rate)
 			}
 			f.environment.Run(time.Minute)
-			if expected := test.expectedRate * int(duration/time.Second); readCount < expected || maxDelay > maxNewOrderWait*3/2 {
-				t.Errorf("%d reads succeeded and one took %v, expected at least %d and about %v", readCount, maxDelay, expected, maxNewOrderWait)
+			if expected := test.expectedRate * int(duration/time.Second); readCount < expected || maxDelay > maxReadWait*3/2 {
+				t.Errorf("%d reads succeeded and one took %v, expected at least %d and about %v", readCount, maxDelay, expected, maxReadWait)
 			}
 			f.createOrder("a.test") // An expired read is no fault of the disk.
 		})
+	}
+}
+
+// The reads have the timeout of a first attempt, and a reply after it is lost.
+func TestReadsOfOlderOrdersKeepTheirThroughputInAnOverload(t *testing.T) {
+	const capacity, seconds, callTimeout = 1000, 20, 3 * time.Second
+	for _, rate := range []int{2 * capacity, 5 * capacity} {
+		f := newFixture(t)
+		loop := &slowLoop{Loop: f.shard.loop, loopDelay: 20 * time.Millisecond}
+		reads := &f.shard.reads
+		reads.loop = loop
+		var readCount, lateCount, originCount int
+		for i := range rate * seconds {
+			deadline := loop.Monotonic() + callTimeout
+			reads.setCallDeadline(deadline)
+			queueOrderRead(reads, func(*state.State, writebuffer.Reader) (*rpc.Empty, error) {
+				loop.workTime += maxRunningBatches * time.Second / capacity
+				return &rpc.Empty{}, nil
+			}, func(_ *rpc.Empty, err error) {
+				switch {
+				case loop.Monotonic() > deadline:
+					lateCount++
+				case err == nil:
+					readCount++
+				case !errors.Is(err, rpc.ErrOverloaded):
+					t.Fatalf("a read failed with %v, expected an overload", err)
+				}
+			})
+			if i%rate == 0 { // An operator's search for the certificates of an incident.
+				_ = reads.respondWithOrigins(&shardapi.OriginsRequest{Serials: []mtc.Serial{1}}, func(_ *shardapi.OriginList, err error) {
+					if err == nil && loop.Monotonic() <= deadline {
+						originCount++
+					}
+				})
+			}
+			reads.setCallDeadline(0)
+			f.environment.Run(time.Second / time.Duration(rate))
+		}
+		f.environment.Run(time.Minute)
+		if expected := capacity * seconds * 85 / 100; readCount < expected || lateCount > 0 || originCount != seconds {
+			t.Errorf("at %d/s, %d reads succeeded, %d replies were late and %d searches succeeded, expected at least %d, 0 and %d",
+				rate, readCount, lateCount, originCount, expected, seconds)
+		}
 	}
 }
