@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -128,15 +127,6 @@ func generateLargeEntries(tileIndex uint64) [][]byte {
 	return slices.Collect(slices.Chunk(data, len(data)/TileWidth))
 }
 
-// measureLiveHeap collects twice, which also empties each sync.Pool.
-func measureLiveHeap() int64 {
-	runtime.GC()
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
 // observedArchive calls beforePut at the start of each upload.
 type observedArchive struct {
 	memoryArchive
@@ -159,9 +149,9 @@ func TestRepairAndArchivingKeepNoWholeSegmentInMemory(t *testing.T) {
 	}
 	testutil.RequireNoError(t, store.Sync())
 	path := store.segments.files.directory.join(formatSegmentName(0))
-	expected, baseline := testutil.Must(os.ReadFile(path)), measureLiveHeap()
+	expected, baseline := testutil.Must(os.ReadFile(path)), testutil.ReadLiveHeapBytes()
 	checkHeap := func(operation string) {
-		if growth := measureLiveHeap() - baseline; growth > largeSegmentBytes/4 {
+		if growth := testutil.ReadLiveHeapBytes() - baseline; growth > largeSegmentBytes/4 {
 			t.Errorf("%s keeps %d bytes for a segment of %d", operation, growth, largeSegmentBytes)
 		}
 	}

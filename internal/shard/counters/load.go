@@ -67,9 +67,7 @@ func (s *store) load(reader writebuffer.Reader, prefix byte, shardTime time.Time
 	err = errors.Join(err, workers.Wait())
 	for i := range s.partitions {
 		workers.Go(func() error {
-			p := &s.partitions[i]
-			p.resize(s.now)
-			p.sweptSize = len(p.others)
+			s.partitions[i].finishLoad(s.now)
 			return nil
 		})
 	}

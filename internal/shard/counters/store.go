@@ -64,7 +64,7 @@ func (s *store) DeleteExpired(batch *writebuffer.Buffer) {
 func (s *store) Len() int {
 	recordCount := len(s.reservations)
 	for i := range s.partitions {
-		recordCount += s.partitions[i].usedCount + len(s.partitions[i].others)
+		recordCount += s.partitions[i].counters.usedCount + s.partitions[i].receipts.usedCount + len(s.partitions[i].others)
 	}
 	return recordCount
 }

@@ -371,6 +371,9 @@ func TestPartitionMatchesAMap(t *testing.T) {
 			}
 			stored := record{value: random.Uint64N(300) * uint64(700*time.Millisecond)} // There are more intervals than classes.
 			stored.expiry = now + time.Duration(1+random.IntN(2))*time.Duration(stored.value)
+			if random.IntN(3) == 0 { // A receipt, whose sum of jobs may exceed 32 bits
+				stored = record{now + time.Duration(1+random.IntN(400))*time.Second/2, random.Uint64N(1 << 33)}
+			}
 			switch choice := random.IntN(100); {
 			case choice == 0:
 				p.sweep(now)
@@ -409,8 +412,8 @@ func BenchmarkTable(b *testing.B) {
 	}
 	slotCount := 0
 	for i := range f.table.partitions {
-		slotCount += len(f.table.partitions[i].slots.Items)
+		slotCount += len(f.table.partitions[i].counters.slots.Items)
 	}
 	b.ReportMetric(float64(addDuration.Nanoseconds())/recordCount, "ns/charge")
-	b.ReportMetric(float64(slotCount)*float64(unsafe.Sizeof(slot{}))/float64(f.table.Len()), "B/record")
+	b.ReportMetric(float64(slotCount)*float64(unsafe.Sizeof(slot[struct{}]{}))/float64(f.table.Len()), "B/record")
 }
