@@ -23,6 +23,8 @@ const (
 	// recordsPerFile makes files of about 10 MB, the unit of deletion and of the start-up scan.
 	recordsPerFile  = 1024
 	batchFileSuffix = ".batches"
+	// indexedFileCount is the number of the newest files whose frames stay in memory. They take 8 MiB.
+	indexedFileCount = 256
 )
 
 // ErrNoBatch reports an index whose batch record has expired. Clients get a final response for it, so a record that
@@ -60,7 +62,7 @@ type cachedSubtree struct {
 
 type batchFile struct {
 	start  uint64
-	frames []frame // nil until first use, except in the last file
+	frames []frame // nil until first use, and again after startFile has released them; never nil in the last file
 	// isMissing marks the records from start to the next file, which no file contains until a repair.
 	isMissing bool
 }
@@ -153,6 +155,9 @@ func (s *BatchStore) startFile(start uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files = append(s.files, &batchFile{start: start, frames: []frame{}})
+	for _, older := range s.files[:max(len(s.files)-indexedFileCount, 0)] {
+		older.frames = nil
+	}
 	return nil
 }
 

@@ -415,3 +415,30 @@ func TestFindSubtreeReturnsTheSubtreesOfEachKindOfRecord(t *testing.T) {
 		checkSubtrees(map[uint64]mtc.Subtree{13: {Start: 13, End: 14}, 14: single, 15: single})
 	}
 }
+
+func TestOnlyTheNewestBatchFilesKeepTheirIndexes(t *testing.T) {
+	const fileCount, maxIndexedCount = 400, 256
+	_, log := openStore(t, vfs.NewMem())
+	for range 2 { // The second pass follows reads of all records.
+		for range fileCount {
+			extendLog(t, log, "entry", 2)
+			testutil.RequireNoError(t, log.Batches.completeTail())
+		}
+		indexedCount := 0
+		for _, file := range log.Batches.files {
+			if file.frames != nil {
+				indexedCount++
+			}
+		}
+		if indexedCount != maxIndexedCount {
+			t.Errorf("%d of %d files have an index in memory, expected %d", indexedCount, len(log.Batches.files), maxIndexedCount)
+		}
+		checkBatches(t, log, 0, log.Batches.End())
+	}
+	extendLog(t, log, "entry", 1)
+	testutil.RequireNoError(t, log.Batches.completeTail())
+	if testutil.RequireNoError(t, log.Batches.DeleteFrom(6)); log.Batches.End() != 6 {
+		t.Errorf("the records end at %d after a deletion in a file without an index, expected 6", log.Batches.End())
+	}
+	checkBatches(t, log, 0, 6)
+}

@@ -154,9 +154,8 @@ func (s *SummaryStore) extendSegment(ctx context.Context, number, start, end uin
 	if end%segmentSize != 0 {
 		return nil
 	}
-	complete := &segmentSummary{encoded: bytes.Clone(extended.encoded), offsets: extended.offsets} // without spare capacity
-	slot.summary.Store(complete)
-	return s.writeFile(number, complete)
+	slot.summary.Store(newCompleteSummary(extended.encoded, extended.offsets))
+	return s.writeFile(number, &extended)
 }
 
 // summarySource reads the entries in [start, end) and their batch records, in order.

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 
@@ -207,14 +206,15 @@ func BenchmarkSummaries(b *testing.B) {
 		log.Summaries.loadSegment(number)
 	}
 	startDuration := time.Since(startTime)
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
+	byteCount := 0
+	for _, slot := range log.Summaries.segments {
+		byteCount += len(slot.summary.Load().encoded)
+	}
 	for b.Loop() {
 		if _, found := log.Summaries.Find(rand.Uint64N(segmentCount * segmentSize)); !found {
 			b.Fatal("an entry has no summary")
 		}
 	}
 	b.ReportMetric(startDuration.Seconds(), "s/start")
-	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "MiB")
+	b.ReportMetric(float64(byteCount)/(1<<20), "MiB")
 }

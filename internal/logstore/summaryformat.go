@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"heliotrope.example/mtca/internal/api/readerapi"
 	"heliotrope.example/mtca/internal/api/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tuning"
 )
 
 // The summary of a tile uses that its entries have few distinct validity periods, and that those of one shard have consecutive
@@ -45,6 +47,15 @@ type segmentSummary struct {
 	encoded []byte
 	offsets []uint32  // of each full tile in encoded
 	partial []Summary // of the tile that follows those
+	// array contains encoded once the segment is complete. It must be reachable during each use of encoded.
+	array *tuning.HugeArray[byte]
+}
+
+// newCompleteSummary copies encoded out of the heap, where it would count twice.
+func newCompleteSummary(encoded []byte, offsets []uint32) *segmentSummary {
+	array := tuning.NewHugeArray[byte](len(encoded))
+	copy(array.Items, encoded)
+	return &segmentSummary{encoded: array.Items, offsets: offsets, array: array}
 }
 
 // getCount returns the number of entries that s covers. s may be nil.
@@ -100,17 +111,17 @@ func (s *segmentSummary) appendTile(summaries *[tilestore.TileWidth]Summary, bat
 	}
 }
 
-// parseSegmentSummary retains encoded, which must have tileCount tiles.
+// parseSegmentSummary copies encoded, which must have tileCount tiles.
 func parseSegmentSummary(encoded []byte, tileCount int) (*segmentSummary, error) {
-	parsed, offset := &segmentSummary{encoded: encoded, offsets: make([]uint32, 0, tileCount)}, 0
-	for len(parsed.offsets) < tileCount && offset+periodTableOffset <= len(encoded) {
-		parsed.offsets = append(parsed.offsets, uint32(offset))
+	offsets, offset := make([]uint32, 0, tileCount), 0
+	for len(offsets) < tileCount && offset+periodTableOffset <= len(encoded) {
+		offsets = append(offsets, uint32(offset))
 		offset += periodTableOffset + int(encoded[offset])*periodSize + int(encoded[offset+1])*runSize
 	}
-	if len(parsed.offsets) < tileCount || offset != len(encoded) {
+	if len(offsets) < tileCount || offset != len(encoded) {
 		return nil, fmt.Errorf("%w: %d bytes are not the summaries of %d tiles", tilestore.ErrCorrupt, len(encoded), tileCount)
 	}
-	return parsed, nil
+	return newCompleteSummary(encoded, offsets), nil
 }
 
 // findSummary takes the offset of an entry in the segment.
@@ -124,6 +135,7 @@ func (s *segmentSummary) findSummary(offset uint64) (summary Summary, found bool
 		}
 		return summary, false
 	}
+	defer runtime.KeepAlive(s.array)
 	tile, i := s.encoded[s.offsets[offset/tilestore.TileWidth]:], offset%tilestore.TileWidth
 	periodIndex, runIndex := tile[periodIndexOffset+i], tile[runIndexOffset+i]
 	if periodIndex >= tile[0] || runIndex >= tile[1] {
@@ -148,5 +160,6 @@ func (s *segmentSummary) findBatchOffset(offset uint64) int64 {
 	if s == nil || offset/tilestore.TileWidth >= uint64(len(s.offsets)) {
 		return 0
 	}
+	defer runtime.KeepAlive(s.array)
 	return int64(binary.BigEndian.Uint32(s.encoded[s.offsets[offset/tilestore.TileWidth]+batchOffsetOffset:]))
 }
