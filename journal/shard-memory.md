@@ -20,7 +20,7 @@ Heap profiles of real processes at 700 to 800 renewals/s, for 210 to 330 s:
 | Write buffer, order cache, recent Raft entries, the audit index | Up to 27, 22, 22 and 7 MB | Fixed sizes |
 
 So the indexes of blocks were a wrong guess. About 40 bytes a renewal are state that must stay until it expires, or 85 MiB in that storm. Everything on the heap counts twice between collections, and the counters were there until they
-reached 64 MiB. The rest of the storm's growth is presumably the bounded parts and the metadata of new files; **no heap profile of the storm confirms that.**
+reached 64 MiB. The rest of the storm's growth is presumably the bounded parts and the metadata of new files; [the storm's heap profiles](fixes/overload/receipts-filled-the-heap.md) later showed receipts as the largest part.
 
 **Change.** An array has its own mapping from 16 KiB instead of 256. `BenchmarkStorm` with 2.1 million sites and 1.8 lasting counters for each renewal, one pair side by side:
 

@@ -90,7 +90,7 @@ Seconds, of the issued orders. Most of the slowest 1% are those of the cut.
 1. **The cluster served the storm,** and rejected nothing, also in the kills and the cut. I changed its sizes and the code together, so the run does not say how much each gave.
 2. After the cut, deliveries resumed in 3 s, and reached 189,000/s. Most of the backlog took 5 s, and the rest 22.
 3. One leader moved without a kill, from a host that withheld 53%, and returned 142 s later. No upload to the mirror with 10 Mbit/s was aborted. It ended 31 million entries behind.
-4. **Memory is not flat.** A shard leader's live heap grew from 263 to 334 MB in 520 s. 31 MB of that were counters, [which should have left the heap](shard-memory.md). Readers gain about 10 bytes for each entry. The sequencer's leader had 288 MB in Pebble's allocations, and 46 in indexes of frames.
+4. **Memory is not flat.** A shard leader's live heap grew from 263 to 334 MB in 520 s. 31 MB of that were counters, [which should have left the heap](fixes/overload/receipts-filled-the-heap.md). Readers gain [about 10 bytes for each entry](fixes/overload/reader-memory-grew.md). The sequencer's leader had 288 MB in Pebble's allocations, and 46 in indexes of frames.
 5. In the backlog after the cut, checks of DNSSEC timed out 83 times on the frontends. No order failed, and the resolvers' limit rejected none.
 
 ## What stands in the way of 300 cores
