@@ -49,8 +49,6 @@ type archiveModel struct {
 	// isLossPossible turns the checks off.
 	isLossPossible                bool
 	hasRecovered, isArchiveFaulty bool
-	// reportLoss, if set, receives the number of acknowledged commands that checkCommandsAreKept misses, instead of a failure.
-	reportLoss func(lostCount int)
 	// witnessCount is the number of commands that a history needs to pass its check.
 	witnessCount int
 

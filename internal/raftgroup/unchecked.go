@@ -40,10 +40,12 @@ func (r *appliedRecord) trackCheck(machine StateMachine, kind wal.EntryKind, sta
 	}
 }
 
-// yieldsTo reports whether other has acknowledged entries that r has lost only in an unchecked history.
+// yieldsTo reports whether other has acknowledged entries that r has lost only in an unchecked history. That need not be the first
+// one, which other may have continued beyond its check.
 func (r *appliedRecord) yieldsTo(other *appliedRecord) bool {
 	end := other.getCheckedEnd()
-	return r.isUnchecked() && excludesPosition(lineage{r.UncheckedStart}, end) && !excludesPosition(cutLineage(r.Lineage, r.UncheckedStart.Previous.Index), end)
+	return r.isUnchecked() && !excludesPosition(cutLineage(r.Lineage, r.UncheckedStart.Previous.Index), end) &&
+		(excludesPosition(r.Lineage, end) || excludesPosition(lineage{r.UncheckedStart}, end)) // A full lineage drops starts.
 }
 
 // yieldsToArchive reports whether the archive with head wins a conflict, because it continues after the last acknowledged entry.

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -47,13 +48,17 @@ func (m *archiveModel) recoverOn(member *testMember) {
 }
 
 func (m *archiveModel) checkCommandsAreKept(expected []string) {
-	if m.reportLoss != nil {
-		m.reportLoss(len(slices.DeleteFunc(slices.Clone(expected), func(command string) bool { return slices.Contains(m.history, command) })))
-		return
-	}
 	if len(m.history) < len(expected) || !slices.Equal(m.history[:len(expected)], expected) {
 		m.t.Fatalf("the group has %q, but acknowledged %q", m.history, expected)
 	}
+}
+
+func (m *archiveModel) waitForFailedCheck() {
+	m.waitUntil(time.Minute, "a leader has failed its check", func() bool {
+		return slices.ContainsFunc(m.members, func(member *testMember) bool {
+			return strings.HasPrefix(member.replica.Status().Reason, "another node")
+		})
+	})
 }
 
 // runStartWithoutData starts the group on empty or old disks, beside an empty store. Then its disks, its archive or one backup return.
@@ -73,11 +78,7 @@ func (m *archiveModel) runStartWithoutData() {
 		m.restoreDisks(m.cloneDisks()...)
 		m.Run(m.SampleDuration(3 * time.Second))
 	}
-	m.waitUntil(time.Minute, "a leader has failed its check", func() bool {
-		return slices.ContainsFunc(m.members, func(member *testMember) bool {
-			return strings.HasPrefix(member.replica.Status().Reason, "another node")
-		})
-	})
+	m.waitForFailedCheck()
 	switch m.Random.IntN(3) {
 	case 0:
 		m.logFault("the disks return", m.members[0])
@@ -157,12 +158,33 @@ func (m *archiveModel) recoverAfterWrongClock(areAllAhead, returnsArchive bool) 
 	m.checkCommandsAreKept(expected)
 }
 
-// One of the old disks has not learned that an earlier history passed its check, so it does not yield to the backup.
-func TestKnownIssueOverrideSetsANewerBackupAside(t *testing.T) {
-	m, lostCount := startArchiveModel(t, 50), 0
-	m.reportLoss = func(count int) { lostCount = count }
-	m.runEpisodes()
-	if lostCount != 2 {
-		t.Errorf("%d acknowledged commands are lost, expected the 2 of the known issue", lostCount)
+// The old disks are from before the check of their history, which the backup continues.
+func TestOverrideKeepsABackupOfAHistoryThatOldDisksHaveNotChecked(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := startArchiveModel(t, seed)
+			m.checkRepair()
+			m.witnessCount = len(m.history) + 1
+			m.restoreDisks(m.stopWithFlushedDisks()...)
+			m.waitForFailedCheck()
+			oldDisks := m.stopWithFlushedDisks()
+			m.witnessCount = 0
+			m.restoreDisks(oldDisks...)
+			m.checkRepair()
+
+			expected, backup := slices.Clone(m.history), m.stopWithFlushedDisks()[0]
+			m.witnessCount = len(expected)
+			m.archive.ReplaceStore(walarchive.NewMemoryStore())
+			m.restoreDisks(oldDisks...)
+			m.waitForFailedCheck()
+			m.members[0].restartWithDisk(backup)
+			m.recoverOn(m.members[0])
+			m.checkCommandsAreKept(expected)
+		})
 	}
+}
+
+// In this seed, only one of the old disks is from before that check.
+func TestOverrideKeepsANewerBackup(t *testing.T) {
+	startArchiveModel(t, 50).runEpisodes()
 }

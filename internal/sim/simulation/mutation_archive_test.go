@@ -50,7 +50,7 @@ func listArchiveMutations() []mutation {
 		{"unreadable object kept", "raftgroup/unreadable.go", "f.count >= minUnreadableCount &&", "false &&", raftTests, "TestUnreadableSeeds", "timeout of"},
 		{"generation of an unchecked history", "raftgroup/archiver.go", "if s.isHistoryUnchecked() {", "if false {", raftTests, seeds, "timeout of|but acknowledged"},
 		{
-			"unchecked history supersedes a disk", "raftgroup/unchecked.go", "return r.isUnchecked() && excludesPosition(", "return false && excludesPosition(",
+			"unchecked history supersedes a disk", "raftgroup/unchecked.go", "return r.isUnchecked() && !excludesPosition(", "return false && !excludesPosition(",
 			raftTests, seeds, "timeout of|but acknowledged",
 		},
 		{
