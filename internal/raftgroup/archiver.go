@@ -63,8 +63,6 @@ type archiver struct {
 	unreadableHead *walarchive.Head
 	isDiagnosing   bool
 	claim          headClaim
-	// needsHeadRepair means that the leader has continued from a head that it could not read, and has not proposed its repair yet.
-	needsHeadRepair bool
 	// appendLatency is the duration of the last successful append.
 	appendLatency time.Duration
 	// requiredIndex must be committed before the phase proceeds.
@@ -223,7 +221,6 @@ func (a *archiver) advance() {
 		a.yieldToArchive(a.head)
 	}
 	if a.ctx.Err() == nil {
-		a.startHeadRepair()
 		a.advanceSnapshots()
 		a.releaseEntries()
 	}
@@ -360,13 +357,15 @@ func (a *archiver) readHead() {
 // startConfirmation takes the head, and writerFence.pauseCount at the start of its listing.
 func (a *archiver) startConfirmation(head walarchive.Head, listPauseCount int) {
 	s := a.session
+	proposeEntry := a.proposeEmptyEntry
 	if head.IsCorrupt && a.isKnownHead(a.listedHead) { // Objects are immutable, so a failed read need not stop the appends.
-		head, a.needsHeadRepair = s.getOwnHead(), true
+		// The repair is committed before the next append, after which no successor reads this object.
+		head, proposeEntry = s.getOwnHead(), func() bool { return a.proposeRepair(wal.RepairLog) }
 		s.archiveHealth.cause = "the last object of the archive was corrupt or unreadable"
 	}
 	s.archiveHealth.isReachable = true
 	s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
-	if a.proposeEmptyEntry() {
+	if proposeEntry() {
 		a.phase, a.head, a.requiredIndex, a.callPauseCount = phaseConfirming, head, s.tail.last.Index, listPauseCount
 	} else {
 		a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
@@ -445,7 +444,7 @@ func (a *archiver) startGeneration(cause string, keepsPrevious bool) {
 	}
 	s.config.Logger.Warn("starting a new generation of the archive", "cause", cause, "generation", a.record.Generation)
 	s.archiveHealth.cause, a.generationCause = cause, cmp.Or(a.generationCause, cause)
-	a.unfinishedGeneration, a.needsHeadRepair = a.record.Generation, false
+	a.unfinishedGeneration = a.record.Generation
 	a.phase, a.generation, a.nextIndex, a.requiredIndex = phaseAppending, a.record.Generation, s.tail.last.Index, s.tail.last.Index
 }
 
@@ -581,7 +580,7 @@ func (a *archiver) getStatus() ArchiveStatus {
 		status.Problem = health.describeLatency(s.config.Limits.MaxArchiveLatency)
 	case a.failedScrubCount >= maxFailedScrubCount && a.record.IsActive:
 		status.Problem = "the archive cannot be verified: " + health.cause
-	case (s.applied.Archive.RepairIndex != 0 || a.needsHeadRepair || s.applied.Position.Index < a.repairEntryIndex) && a.record.IsActive:
+	case (s.applied.Archive.RepairIndex != 0 || s.applied.Position.Index < a.repairEntryIndex) && a.record.IsActive:
 		status.Problem = strings.TrimSuffix("the leader is replacing an unreadable object: "+health.cause, ": ")
 	case s.applied.Archive.IsActive && a.record.IsActive && !a.head.IsSuspended:
 		status.IsComplete = true

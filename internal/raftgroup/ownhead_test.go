@@ -401,7 +401,7 @@ func TestKnownHeadIsReplacedBeforeTheArchiveIsComplete(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFailoverForgetsACorruptHead(t *testing.T) {
+func TestSuccessorRepairsACorruptHead(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.commit(5)
 	g.Run(time.Second)
@@ -420,12 +420,10 @@ func TestKnownIssueFailoverForgetsACorruptHead(t *testing.T) {
 	g.waitUntil(time.Minute, "the first append arrives", func() bool { return writerName != "" })
 	g.members[slices.IndexFunc(g.members, func(member *testMember) bool { return member.Name == writerName })].Kill()
 	g.archive.InterceptCreate = nil
-	var violation error
 	if g.awaitCompleteArchive(); len(g.listObjectNames(headName)) > 0 {
-		violation = errors.New("the archive is complete with a corrupt object")
+		t.Errorf("the archive is complete with %s", headName)
 	}
-	testutil.ExpectFailure(t, violation, "the archive is complete with a corrupt object")
-	g.waitUntil(time.Minute, "the scrub has replaced the object", func() bool { return len(g.listObjectNames(headName)) == 0 })
+	g.checkArchiveHasEverything()
 }
 
 func TestGroupServesAfterAPowerLossBetweenSlowAppends(t *testing.T) {

@@ -136,19 +136,6 @@ func (a *archiver) giveUpHeadRead() {
 	}
 }
 
-// startHeadRepair waits for the applied state of this term, whose repair may have a wider scope.
-func (a *archiver) startHeadRepair() {
-	s := a.session
-	if !a.needsHeadRepair || a.phase != phaseAppending || s.applied.Position.Index < max(a.firstIndex, a.repairEntryIndex) {
-		return
-	}
-	scope := wal.RepairLog
-	if s.applied.Archive.RepairsParts {
-		scope = wal.RepairParts
-	}
-	a.needsHeadRepair = !a.proposeRepair(scope)
-}
-
 // A repair replaces an object that the store does not return intact. No number of failed reads proves that the object is lost, so the
 // leader deletes nothing, suspends nothing and keeps appending to the generation. It commits the start of the repair, so that
 // the next leader continues it, and uploads a snapshot, whose pruning removes the object. A wrong diagnosis costs only that upload.
@@ -203,7 +190,9 @@ func (r *archiveRecord) applyRepair(index uint64, payload []byte) error {
 		return fmt.Errorf("the scope %x of a repair is unknown", payload)
 	}
 	scope := wal.RepairScope(payload[0])
-	r.RepairIndex, r.RepairsParts = index, scope == wal.RepairParts
+	r.RepairIndex = index
+	// A new leader proposes the repair of a head before it has applied an earlier repair, whose scope must remain.
+	r.RepairsParts = scope == wal.RepairParts || scope == wal.RepairLog && r.RepairsParts
 	if scope == wal.RepairNone {
 		r.RepairIndex = 0
 	}
