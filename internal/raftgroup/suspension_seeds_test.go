@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -40,6 +41,10 @@ func (m *archiveModel) runResumedCopies() {
 		member.Kill()
 	}
 	// A simulated call keeps the latency that it had at its start, for each of its objects.
-	m.RunUntil(5*time.Minute, func() bool { return m.findLeader() != nil })
+	m.RunUntil(5*time.Minute, func() bool {
+		return m.findLeader() != nil && !slices.ContainsFunc(m.members, func(member *testMember) bool {
+			return member.replica.session != nil && member.replica.session.replay.run != nil
+		})
+	})
 	m.checkRepair()
 }
