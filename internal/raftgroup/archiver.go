@@ -63,6 +63,8 @@ type archiver struct {
 	unreadableHead *walarchive.Head
 	isDiagnosing   bool
 	claim          headClaim
+	// rejectedAppend is the last one of this term, or nil.
+	rejectedAppend *walarchive.RejectedAppendError
 	// appendLatency is the duration of the last successful append.
 	appendLatency time.Duration
 	// requiredIndex must be committed before the phase proceeds.
@@ -267,6 +269,9 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 		a.isCalling, a.isAppending = false, false
 		if phase == phaseAppending {
 			s.writerFence.observeError(err)
+			if rejected, isRejected := errors.AsType[*walarchive.RejectedAppendError](err); isRejected {
+				a.rejectedAppend = rejected
+			}
 		} else if phase == phaseReading || err != nil {
 			a.readFailures.record(err, s.config.Loop.Monotonic(), a.listedHead.Generation == a.record.Generation && !a.hasOtherKey())
 		}
@@ -341,15 +346,15 @@ func (a *archiver) listHead() {
 func (a *archiver) readHead() {
 	s := a.session
 	listed, listPauseCount := a.listedHead, a.callPauseCount
-	isUnproven := a.isUnprovenHead(listed)
-	var head, predecessor walarchive.Head
+	isUnproven, rejected := a.isUnprovenHead(listed), a.rejectedAppend
+	var head, proven walarchive.Head
 	a.callArchive(func(ctx context.Context) (err error) {
 		if head, err = s.config.Archive.ReadHead(ctx, listed); head.IsCorrupt && isUnproven {
-			predecessor = s.config.Archive.FindIntactPredecessor(ctx, listed)
+			proven = s.config.Archive.FindProvenHead(ctx, listed, rejected)
 		}
 		return err
 	}, func() {
-		a.recordPredecessor(predecessor)
+		a.recordProvenHead(proven)
 		a.startConfirmation(head, listPauseCount)
 	})
 }

@@ -558,10 +558,8 @@ func TestClaimOfAFailedLeaderExpires(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRetriedAppendStopsTheGroupInAReadOutage(t *testing.T) {
-	g := startArchivedGroup(t, 3)
-	g.failReads("/")
-	// The store gets the create twice, as from an S3 client that has lost the first response.
+// repeatNextAppend makes the store get that create twice, as from an S3 client that has lost the first response.
+func (g *testGroup) repeatNextAppend() {
 	g.archive.InterceptCreate = func(_, name string, deliver func()) bool {
 		if walarchive.IsLogName(name) {
 			deliver()
@@ -569,6 +567,41 @@ func TestKnownIssueRetriedAppendStopsTheGroupInAReadOutage(t *testing.T) {
 		}
 		return false
 	}
+}
+
+func TestLeaderRecognizesItsRepeatedAppendInAReadOutage(t *testing.T) {
+	for name, injectFault := range map[string]func(*testGroup){
+		"failing": func(g *testGroup) { g.failReads("/") },
+		"hanging": func(g *testGroup) { g.failReads("/"); g.archive.UnreadableLatency = archiveCallTimeout },
+		"denied":  func(g *testGroup) { g.denyReads("/log/") },
+		"corrupt": func(g *testGroup) { g.archive.IsReadCorrupted = walarchive.IsLogName },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startArchivedGroup(t, 3)
+			injectFault(g)
+			g.repeatNextAppend()
+			outcome := g.propose(g.findLeader(), "retried")
+			g.Run(g.archive.UnreadableLatency)
+			testutil.RequireNoError(t, g.awaitOutcome(outcome))
+			g.commit(1)
+			g.endReadFaults()
+			g.checkArchiveHasEverything()
+		})
+	}
+}
+
+func TestLeaderDoesNotTakeTheAppendOfACopyForItsOwn(t *testing.T) {
+	g := startGroupOvertakenBy(t, "first")
+	g.failReads("/")
+	g.propose(g.findLeader(), "fenced")
+	g.checkNoReplicaApplies("fenced", time.Minute)
+}
+
+func TestKnownIssueRetriedAppendStopsTheGroupInAReadOutage(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.HasOpaqueETags = true
+	g.failReads("/")
+	g.repeatNextAppend()
 	g.propose(g.findLeader(), "retried")
 	var violation error
 	if !g.RunUntil(time.Minute, func() bool { return slices.Contains(g.members[0].list.commands, "retried") }) {

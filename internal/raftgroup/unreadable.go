@@ -84,12 +84,12 @@ func (a *archiver) diagnoseHead(readError error) {
 		return
 	}
 	a.isDiagnosing = true
-	listed, pauseCount := a.listedHead, a.callPauseCount
+	listed, pauseCount, rejected := a.listedHead, a.callPauseCount, a.rejectedAppend
 	needsProof := a.isUnprovenHead(listed) && !a.isForeignName(listed)
-	var predecessor walarchive.Head
+	var proven walarchive.Head
 	s.runArchiveCall(a.ctx, 0, func(ctx context.Context) error {
 		if needsProof {
-			predecessor = s.config.Archive.FindIntactPredecessor(ctx, listed)
+			proven = s.config.Archive.FindProvenHead(ctx, listed, rejected)
 			return nil // Unless that proves the head, the leader waits, because a replay would need the same objects.
 		}
 		return a.archive.DiagnoseError(ctx, readError)
@@ -98,7 +98,7 @@ func (a *archiver) diagnoseHead(readError error) {
 		if a.listedHead != listed || a.phase != phaseLocating && a.phase != phaseReading {
 			return
 		}
-		a.recordPredecessor(predecessor)
+		a.recordProvenHead(proven)
 		if _, isUnreadable := errors.AsType[*walarchive.UnreadableError](err); isUnreadable {
 			a.unreadableHead = &listed
 		} else if errors.Is(err, walarchive.ErrForeign) {
@@ -108,13 +108,12 @@ func (a *archiver) diagnoseHead(readError error) {
 	})
 }
 
-// recordPredecessor takes the result of Archive.FindIntactPredecessor, which proves the archive up to there if the log has it.
-func (a *archiver) recordPredecessor(predecessor walarchive.Head) {
+// recordProvenHead takes the result of Archive.FindProvenHead, which proves the archive up to there if the log has it.
+func (a *archiver) recordProvenHead(proven walarchive.Head) {
 	s := a.session
 	own := s.getOwnHead()
-	if predecessor.Generation != 0 && s.relateEntry(predecessor.Last) <= relationCompacted &&
-		(own.Generation != predecessor.Generation || own.Last.Index < predecessor.Last.Index) {
-		s.recordOwnHead(predecessor)
+	if proven.Generation != 0 && s.relateEntry(proven.Last) <= relationCompacted && (own.Generation != proven.Generation || own.Last.Index < proven.Last.Index) {
+		s.recordOwnHead(proven)
 	}
 }
 

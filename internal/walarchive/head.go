@@ -174,7 +174,9 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 	next.Tag = tag
 	var newest [2]string
 	names, incarnation, err := a.createLogObject(ctx, head.Incarnation, name, data, len(newest))
-	if err != nil {
+	if errors.Is(err, ErrExists) {
+		return Head{}, &RejectedAppendError{classifyCreateError(name, err), next, data}
+	} else if err != nil {
 		return Head{}, classifyCreateError(name, err)
 	}
 	copy(newest[:], names)
@@ -190,6 +192,28 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 		return Head{}, cmp.Or(a.undoForeignAppend(ctx, name, names), err)
 	}
 	return next, nil
+}
+
+// RejectedAppendError is the ErrHeadChanged of an append whose name is in use. That object may be the append's own, because the
+// client of a bucket repeats a request whose response is lost.
+type RejectedAppendError struct {
+	cause error
+	head  Head
+	data  []byte
+}
+
+func (e *RejectedAppendError) Error() string { return e.cause.Error() }
+func (e *RejectedAppendError) Unwrap() error { return e.cause }
+
+// FindProvenHead follows a failed read of listed. It returns that head if the store proves that rejected, which may be nil, has
+// created it, and otherwise the result of FindIntactPredecessor. Each object has a random salt, so no other writer has the same data.
+func (a *Archive) FindProvenHead(ctx context.Context, listed Head, rejected *RejectedAppendError) Head {
+	matcher, isMatcher := a.store.(ContentMatcher)
+	if isMatcher && rejected != nil && rejected.head.Incarnation == listed.Incarnation && rejected.head.HasSameName(listed) &&
+		matcher.IsListedWithContent(ctx, a.formatHeadName(listed), rejected.data) {
+		return rejected.head
+	}
+	return a.FindIntactPredecessor(ctx, listed)
 }
 
 // undoForeignAppend deletes the object createdName, and returns ErrForeign, if the first other one of newestNames belongs to

@@ -30,6 +30,12 @@ type ListingCreator interface {
 	CreateAndList(ctx context.Context, incarnation uint64, name string, data []byte, limit int) (names []string, listedIncarnation uint64, err error)
 }
 
+// ContentMatcher is a Store whose listings contain a hash of each object.
+type ContentMatcher interface {
+	// IsListedWithContent reports whether a listing proves that the object was created with data. False proves nothing.
+	IsListedWithContent(ctx context.Context, name string, data []byte) bool
+}
+
 // MaxListLimit is the largest limit of Store.List, and the page size of S3.
 const MaxListLimit = 1000
 

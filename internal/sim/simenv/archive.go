@@ -1,8 +1,10 @@
 package simenv
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -23,6 +25,8 @@ type ArchiveServer struct {
 	Key [walarchive.KeySize]byte
 	// IsDown fails every call, and IsFull every create.
 	IsDown, IsFull bool
+	// HasOpaqueETags means that no listing identifies the content of an object.
+	HasOpaqueETags bool
 	// Latency is the duration of every call, and WriteLatency is added to that of a create.
 	Latency, WriteLatency time.Duration
 	// IsUnreadable, unless it is nil, selects the objects that cannot be read.
@@ -144,6 +148,14 @@ func (c archiveClient) List(ctx context.Context, prefix, startAfter string, limi
 		return nil, 0, err
 	}
 	return c.server.Store.List(ctx, prefix, startAfter, limit)
+}
+
+func (c archiveClient) IsListedWithContent(ctx context.Context, name string, data []byte) bool {
+	if c.checkRead(path.Dir(name)+"/", true) != nil || c.server.HasOpaqueETags {
+		return false
+	}
+	stored, err := c.server.Store.Get(ctx, name)
+	return err == nil && bytes.Equal(stored, data)
 }
 
 func (c archiveClient) Delete(ctx context.Context, name string) error {

@@ -4,7 +4,9 @@ package s3store
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -107,6 +109,20 @@ func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) error
 		return walarchive.ErrExists
 	}
 	return s.describeError(name, err)
+}
+
+// IsListedWithContent implements walarchive.ContentMatcher. An ETag is the MD5 hash of the content, except with some kinds of
+// server-side encryption.
+func (s *Store) IsListedWithContent(ctx context.Context, name string, data []byte) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	key, hash := s.formatKey(name), md5.Sum(data)
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: key, Recursive: true}) {
+		if object.Key == key {
+			return object.ETag == hex.EncodeToString(hash[:])
+		}
+	}
+	return false
 }
 
 // Get implements walarchive.Store.

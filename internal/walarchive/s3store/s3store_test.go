@@ -85,3 +85,18 @@ func TestDirectoryObjectHidesNoName(t *testing.T) {
 		t.Errorf("List = %q, %v, expected %q", names, err, objectName)
 	}
 }
+
+func TestListingMatchesOnlyTheStoredContent(t *testing.T) {
+	store := testutil.Must(New(s3test.StartMinIO(t).Config, "prefix", "group"))
+	const name = "group/log/0123456789abcdef-0123456789abcdef"
+	testutil.RequireNoError(t, store.Create(t.Context(), incarnation, name, []byte("content")))
+	testutil.RequireNoError(t, store.Create(t.Context(), incarnation, objectName+"0", []byte("content")))
+	for _, test := range []struct {
+		name, content string
+		expected      bool
+	}{{name, "content", true}, {name, "CONTENT", false}, {objectName, "content", false}} {
+		if matches := store.IsListedWithContent(t.Context(), test.name, []byte(test.content)); matches != test.expected {
+			t.Errorf("IsListedWithContent(%q, %q) = %t, expected %t", test.name, test.content, matches, test.expected)
+		}
+	}
+}
