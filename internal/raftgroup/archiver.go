@@ -191,8 +191,11 @@ func (a *archiver) advance() {
 	}
 	a.giveUpHeadRead()
 	a.suspendIfNeeded()
-	if a.phase == phaseDeferring && !a.isCalling && !s.isHistoryUnchecked() {
-		a.phase = phaseLocating
+	if a.phase == phaseDeferring && !s.isHistoryUnchecked() {
+		a.awaitClaimRenewal()
+		if !a.isCalling {
+			a.phase = phaseLocating
+		}
 	}
 	if commitIndex := s.getCommitIndex(); s.config.Archive != nil && !a.isCalling && a.waitTicks <= 0 && commitIndex >= a.requiredIndex {
 		switch {

@@ -38,18 +38,29 @@ func (a *archiver) replaceUnknownHead() {
 
 // claimHead stays in phaseConfirming, so examineHead runs again. A store that fails the call decides nothing, as in any outage.
 func (a *archiver) claimHead(attempt uint32) {
-	s, head, startTicks := a.session, a.head, a.ageTicks
+	s, head, listed, startTicks := a.session, a.head, a.listedHead, a.ageTicks
 	a.isCalling = true
 	s.writerFence.waitTicks = comparisonTicks
 	s.runArchiveCall(a.ctx, suspensionTicks*tickInterval, func(ctx context.Context) error {
-		return a.archive.ClaimHead(ctx, head, attempt)
+		if err := a.archive.ClaimHead(ctx, head, attempt); err != nil {
+			return err
+		}
+		return a.archive.CheckHead(ctx, listed) // A copy may have replaced the head since the listing, and pruned its own claim.
 	}, func(err error) {
 		a.isCalling = false
 		a.claim = headClaim{head: head, attempt: attempt, endTicks: startTicks + claimTicks}
-		if errors.Is(err, walarchive.ErrExists) {
+		if errors.Is(err, walarchive.ErrHeadChanged) {
 			a.claim.isRejected, a.claim.endTicks = true, a.ageTicks+comparisonTicks
 		}
 	})
+}
+
+// awaitClaimRenewal follows the check of a history that has deferred its generation. A copy may have claimed the head meanwhile,
+// so the leader reveals nothing more until examineHead has run again.
+func (a *archiver) awaitClaimRenewal() {
+	if a.claim.head.Generation != 0 && a.claim.head == a.head {
+		a.session.writerFence.waitTicks = comparisonTicks
+	}
 }
 
 // isReplacedHead reports whether this leader has claimed head and started a generation, whose first append has failed since.

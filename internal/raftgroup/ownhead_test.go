@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -529,6 +530,52 @@ func (g *testGroup) countServingCopies(restartsWinner bool) int {
 		g.Run(500 * time.Millisecond)
 	}
 	return len(servingGroups)
+}
+
+// The snapshot of the copy's generation has pruned that copy's claim.
+func TestClaimOfAReplacedHeadIsRejected(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	leader := g.failNextAppend()
+	leader.Start()
+	g.archive.InterceptCreate = func(_, name string, _ func()) bool {
+		if strings.Contains(name, "/blob/") {
+			g.archive.InterceptCreate = nil
+			archive := leader.replica.config.Archive
+			head := testutil.Must(archive.ListHead(t.Context()))
+			testutil.Must(archive.Append(t.Context(), head, head.Generation+1, walarchive.Batch{}))
+		}
+		return false
+	}
+	g.checkNoReplicaApplies("appended without a response", time.Minute)
+}
+
+// A claim expires while its history is unchecked, so both copies have had one after 15 s.
+func TestOnlyOneCopyServesAfterALongCheck(t *testing.T) {
+	for _, checkDuration := range []time.Duration{12 * time.Second, 18 * time.Second, 25 * time.Second, 40 * time.Second} {
+		t.Run(checkDuration.String(), func(t *testing.T) {
+			m := startArchiveModel(t, 1)
+			m.failReads("/")
+			m.failNextAppend()
+			m.witnessCount, m.archive.Latency = math.MaxInt, 100*time.Millisecond
+			m.clone.restoreDisks(m.cloneDisks()...)
+			m.restoreDisks(m.cloneDisks()...)
+			m.Run(checkDuration)
+			m.witnessCount = 0
+			for _, member := range slices.Concat(m.members, m.clone.members) {
+				if s := member.replica.session; s.archiver != nil {
+					s.post(func() { s.archiver.proposeEmptyEntry() }) // It stands for the command that records the check.
+				}
+			}
+			for range 20 {
+				m.Run(10 * time.Millisecond)
+				m.sendRequests()
+			}
+			if m.runRequests(20 * time.Second); m.acknowledgedCount == 0 {
+				t.Error("neither side has acknowledged a command")
+			}
+		})
+	}
 }
 
 func TestFailedClaimDoesNotDelayTheGroup(t *testing.T) {
