@@ -205,7 +205,12 @@ func TestUnknownOwnHeadIsReplacedDuringAReadOutage(t *testing.T) {
 				if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
 					t.Errorf("the command took %v of virtual time, expected at most 4s", g.Elapsed()-startTime)
 				}
-				g.checkSuspensionEnds(10*time.Second + 4*latency)
+				if substring == "/" { // The snapshot follows only after the reads of the manifest have failed.
+					g.checkSuspensionEnds(10*time.Second + 4*latency)
+					return
+				}
+				g.commitEverySecond(30)
+				testutil.RequireNoError(t, g.checkRestoreOnEmptyDisks())
 			})
 		}
 	}

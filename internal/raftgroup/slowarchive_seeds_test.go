@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// TestSlowArchiveSeeds makes the archive slow beside faults of processes and the network.
+// TestSlowArchiveSeeds makes the archive slow, and then one of its objects unreadable, beside faults of processes and the network.
 func TestSlowArchiveSeeds(t *testing.T) {
-	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+max(*archiveSeedCount/4, 1); seed++ {
+	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+*archiveSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := startArchiveModel(t, seed)
 			m.runSlowArchive()
-			m.checkArchiveHasEverything()
+			m.runUnreadableObject()
 		})
 	}
 }
@@ -36,4 +36,15 @@ func (m *archiveModel) runSlowArchive() {
 	m.archive.WriteLatency = 0
 	m.awaitCompleteArchive()
 	m.checkRepair()
+}
+
+// runUnreadableObject requires that the group can return from an archive that is complete a minute later, without that object.
+func (m *archiveModel) runUnreadableObject() {
+	unreadableName := sampleElement(m, m.archive.Store.ListNames())
+	m.logFault("unreadable object "+unreadableName, m.members[0])
+	m.archive.IsUnreadable = func(name string) bool { return name == unreadableName }
+	m.injectTransientFault(sampleElement(m, m.members))
+	m.Run(time.Minute)
+	m.Network.DelayProbability, m.Network.LossProbability, m.Network.DuplicateProbability = 0, 0, 0
+	m.checkArchiveHasEverything()
 }
