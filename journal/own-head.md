@@ -66,9 +66,7 @@ the disks lost no account. A hanging head was replaced within 6 s.
 ## What remains
 A leader that dies during an append in a read outage still causes a suspension, until the snapshot is stored.
 
-A leader that dies during its first append after a corrupt head [leaves its repair to the scrub](fixes/replication/failover-forgot-a-corrupt-head.md).
-
-An append whose response is lost in a read outage [stops the group](fixes/replication/retried-append-fenced-its-leader.md) if the S3 client repeats it.
+An append whose response is lost in a read outage [stops the group](fixes/replication/retried-append-fenced-its-leader.md) if the S3 client repeats it, and the bucket's ETag does not identify it.
 
 The allowance of one object is a guess. A copy that starts from a disk has acknowledged nothing with its first append, so the guess is safe. A clone of running machines acknowledges with its first. It forks if it
 has appended exactly once, and the original's leader has committed an entry and dies before the store has responded.

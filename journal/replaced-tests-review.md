@@ -57,6 +57,8 @@ A model-labelled review, by a model that wrote none of them.
 | `TestGracePeriodEndsADayAfterTheWindowOnTheLeadersClock` (d97ff7ce) | Stricter: the same six cases with their messages, with the local clock a year ahead and behind, and an unconfirmed clock. |
 | `TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts` was deleted with its mechanism (953903fd) | `TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds` covers the reduction. No congestion of a shard reaches the handshakes' controller any more. The recovery is **weaker, as the design is**: half the window after 3 s and every order on time after 10 s, where no order waited after 3 s. |
 | `TestNodesThatMissedAnActivationConfirmNoKeyCompromise` gives the new CA 10% instead of 100% (968cb846) | The same assertions, and the old setup had a race. With 100% the outdated frontend is ready for a moment, and then not, with the outdated file in its reason. In one such run it confirmed nothing either, but rejected the first report before it revoked, so the last step's `alreadyRevoked` needs the 10%. No test keeps that case. |
+| `TestSlowArchiveSeeds` ran a quarter of the seeds, and no unreadable object followed (658fa96c) | **Was weaker,** and is undone. |
+| `TestUnknownOwnHeadIsReplacedDuringAReadOutage` waited for the end of the suspension (6016968e) | **Was weaker:** with hanging reads of the log, the restore followed after up to 80 s instead of 30 s. The original two cases have their limit again. |
 | An independent test's script derived an order's URL from the landmark URL, which has gained a segment | Removing the last segment first is as strict, because only the setup uses it, and that copy passes. The manual of a9db680f listed `/landmark-cert/ID`, but told clients to take every URL from responses, and such URLs still work. |
 
 ### What the seeds detect

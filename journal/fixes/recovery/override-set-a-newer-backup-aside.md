@@ -1,15 +1,16 @@
 # `recover` set a newer backup aside
 
-**Open. Found by** seed 50 of `TestArchiveSeeds`, the only failure among seeds 1 to 339. It has not been tried on real processes.
+**Found by** seed 50 of `TestArchiveSeeds`, the only failure among seeds 1 to 339. The group had started on old disks beside an empty archive, and failed its check. A backup with two more commands returned on
+one replica, whose status advised `recover`. That set the backup aside and continued from the old disks.
 
-**How it shows.** A group is rolled back and restored from its archive. One replica then catches up from a snapshot, and all disks are copied at once. Later the group starts on those copies beside an empty archive, and fails its check.
-A backup with two more commands returns on another replica, whose status advises `recover`. That sets the backup aside and continues from the old disks. The directory remains, with a warning.
+**Cause.** `UncheckedStart` is the first history since whose start a disk knows of no acknowledgment. If the disk is from before that history's check, the history may have passed it later, and the backup continues it.
+`yieldsTo` asked only whether that first start excludes the backup's position. It does not, but the next start does, so the unchecked history superseded the backup.
 
-**Cause.** `UncheckedStart` depends on what a replica knows when it applies an entry. Two replicas had the start of the failed history there. The one that had caught up still had the start of the restore before it, although that history had acknowledged commands.
-`yieldsTo` cuts the lineage at that point, and the backup's position then lies outside it. So this replica's unchecked history outranked the backup.
+In the seed only one disk was such, because the model's check depends on when a replica applies an entry. A directed test copies all disks during a check, which any state machine allows.
+There the backup was set aside even without `recover`.
+
+**Fix.** A replica yields if any of its unchecked starts excludes the other's position, and no earlier start does. It costs nothing.
 
 **Wrong guess.** That the failed history's empty entries had reached the backup's index. A test of only that keeps the backup.
 
-**Not tried.** `yieldsTo` could try every history since `UncheckedStart`, instead of only the first. Neither function has changed since 5ebf54c0, whose seeds take other paths, and pass.
-
-**Test.** `TestKnownIssueOverrideSetsANewerBackupAside`. It depends on its seed, so a change of the timing can hide the bug.
+**Tests.** `TestOverrideKeepsABackupOfAHistoryThatOldDisksHaveNotChecked`, and the seed as `TestOverrideKeepsANewerBackup`.

@@ -22,10 +22,18 @@ The same held if the winner's leader restarted before its first object. A succes
 
 **Tests.** `TestOnlyOneCopyReplacesAnUnknownHead`, `TestClaimOfAFailedLeaderExpires`, `TestFailedClaimDoesNotDelayTheGroup`. With the finder's script, exactly one side acknowledged in each of 3 runs. Copies of the sequencer, which had signed two roots in 4 of 7 runs, did so in none of 4.
 
+## Two gaps of the claim
+A review (model-labelled) found both, and each forked in the simulation.
+
+| Gap | Fix | Test |
+|---|---|---|
+| The winner's first snapshot prunes its claim. A slow copy, which had listed the old head, could then create it again. | A listing follows the claim, and must still show that head. | `TestClaimOfAReplacedHeadIsRejected` |
+| A claim expires while a history is unchecked, so after 15 s both copies had won one and suspended the archive. Both served between the check and their next claims. | After the check, such a leader releases nothing until it has examined the head again. That takes a listing and a commit, or 15 s if the store fails just then. | `TestOnlyOneCopyServesAfterALongCheck` |
+
 ## What remains
 These follow from reading, and have no test.
 
 - A claim that fails or takes over 1.8 s decides nothing, and the leader proceeds as in any outage. The loser also proceeds if the winner stores no object for 15 s.
 - A copy that can read the head, or knows it, appends without a claim. It can acknowledge between the other's listing and the other's first object.
-- Copies whose histories both stay unchecked for over 15 s can both serve between the check and their next claim.
+- If a copy has suspended the archive during its check, and then changes its leader or fails a listing, it can serve before its next claim.
 - Generations with another cause, such as an emptied store, start without a claim.
