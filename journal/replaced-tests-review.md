@@ -72,5 +72,7 @@ a forgotten head, a generation of an unchecked history or a term from an unconfi
 | Batch records deleted early | None of 40 aging seeds | 4 of 40. Half of the steps of running time end within a day of the retention. |
 | An order from before an override is finalized | None of 60 recovery seeds any more: few backups had a ready order that was finalized later. | Each loss first finalizes half of the ready orders, and the seeds violate I5. |
 | A slow archive is awaited | Only directed tests | `TestSlowArchiveSeeds` |
+| A suspended head is replayed | None of 40 seeds of `TestArchiveSeeds`. Their copies start before the archive becomes slow, so the fork needs a rare race, and a second check stops empty disks. | 9 of 10 seeds of the new `TestSuspendedHeadSeeds` fork. |
+| A restored history counts as checked | None of 80 rollback seeds forks, because each leadership's own check hides the bug unless the only witness is unresponsive. 2 of them violate I7. | The two directed tests of such a witness fork in 7 of their 16 runs, and the mutation requires that. A second entry requires a fork or I7 of the seeds. |
 
 **Wrong guess:** the first version of the new fault violated I3 and liveness in 3 of 40 seeds. Its copy of the disk had marked no directory as durable.

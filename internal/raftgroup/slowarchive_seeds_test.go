@@ -48,3 +48,26 @@ func (m *archiveModel) runUnreadableObject() {
 	m.Network.DelayProbability, m.Network.LossProbability, m.Network.DuplicateProbability = 0, 0, 0
 	m.checkArchiveHasEverything()
 }
+
+// TestSuspendedHeadSeeds starts a copy of the group on old disks, while the originals keep a slow archive suspended.
+func TestSuspendedHeadSeeds(t *testing.T) {
+	for seed := *firstArchiveSeed; seed < *firstArchiveSeed+max(*archiveSeedCount/4, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := startArchiveModel(t, seed)
+			m.runRequests(m.SampleDuration(time.Second))
+			oldDisks := m.cloneDisks()
+			m.archive.WriteLatency = 500*time.Millisecond + m.SampleDuration(time.Second)
+			m.runRequests(8*time.Second + m.SampleDuration(2*time.Second))
+			m.awaitArchiveProblem("slow")
+			m.clone.restoreDisks(oldDisks...)
+			m.runRequests(10 * time.Second)
+			for _, member := range m.clone.members {
+				member.Kill()
+			}
+			m.archive.WriteLatency = 0
+			m.checkRepair()
+			m.checkArchiveHasEverything()
+		})
+	}
+}

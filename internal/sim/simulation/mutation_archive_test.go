@@ -62,7 +62,7 @@ func listArchiveMutations() []mutation {
 			raftTests, seeds, "timeout of|but acknowledged|fork at",
 		},
 		{"terms outrank an override", "raftgroup/history.go", "return id != 0 &&", "return false &&", raftTests, "TestOverrideOutranks", "timeout of|but acknowledged|fork at"},
-		{"suspended head replayed", "raftgroup/replay.go", "case head.IsSuspended &&", "case false &&", raftTests, seeds, "fork at|stale read"},
+		{"suspended head replayed", "raftgroup/replay.go", "case head.IsSuspended &&", "case false &&", raftTests, "TestSuspendedHeadSeeds", "fork at|stale read"},
 		{
 			"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "",
 			raftTests, "TestGenerationIsIncomplete", "complete without a snapshot",

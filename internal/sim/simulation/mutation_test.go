@@ -134,7 +134,8 @@ func listRollbackMutations() []mutation {
 	const records = "sequencer/sealrecords.go"
 	const seeds, sequencerTests = "TestRollbackSeeds", "../../sequencer"
 	return []mutation{
-		{"a restored history counts as checked", history, "id != 0 && id == s.state.GetCheckedHistoryID()", "id != 0 && s.state.GetCheckedHistoryID() != 0", ".", seeds, "no fork violated"},
+		{"a restored history counts as checked", history, "id != 0 && id == s.state.GetCheckedHistoryID()", "id != 0 && s.state.GetCheckedHistoryID() != 0", ".", "TestCheckpointThat", "no fork violated"},
+		{"a restored history counts as checked, random losses", history, "id != 0 && id == s.state.GetCheckedHistoryID()", "id != 0 && s.state.GetCheckedHistoryID() != 0", ".", seeds, "(no fork|I7) violated"},
 		{"an override keeps the checked history", "sequencer/state/machine.go", "m.getEndSerial(), 0", "m.getEndSerial(), m.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
 		{"silent mirrors count as consent", history, "len(h.listAwaitedNodes()) == 0 &&", "h.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyAnUnresponsiveMirror", "no fork violated"},
 		{"silent readers lose a revocation", history, "range h.readerErrors {", "range h.readerErrors[:0] {", ".", "TestRevocationThatOnlyAnUnresponsiveReader", "ready without the revocation"},
