@@ -343,7 +343,11 @@ type stalledServer struct {
 	isRateLimited, stopsAtRejection         atomic.Bool
 }
 
-const statusUnavailable = "unavailable"
+const (
+	statusUnavailable = "unavailable"
+	// With these, the order is valid, and the download of its certificate gets 503 or 404.
+	statusUndownloadable, statusRetired = "undownloadable", "retired"
+)
 
 func startStalledServer(t *testing.T) *stalledServer {
 	s := new(stalledServer)
@@ -359,7 +363,12 @@ func startStalledServer(t *testing.T) *stalledServer {
 				s.status.Store(statusUnavailable)
 			}
 			writeProblem(writer, http.StatusTooManyRequests, acme.RateLimited, "limit")
-		case !isOrder || recorder.Code != http.StatusOK || s.finalizedCount.Load() == 0 || s.finalizedCount.Load() > s.stalledCount.Load():
+		case strings.Contains(path, "certZ") && s.finalizedCount.Load() <= s.stalledCount.Load() && s.status.Load() == statusUndownloadable:
+			writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+		case strings.Contains(path, "certZ") && s.finalizedCount.Load() <= s.stalledCount.Load() && s.status.Load() == statusRetired:
+			writeProblem(writer, http.StatusNotFound, acme.Malformed, statusRetired)
+		case s.status.Load() == statusUndownloadable || s.status.Load() == statusRetired,
+			!isOrder || recorder.Code != http.StatusOK || s.finalizedCount.Load() == 0 || s.finalizedCount.Load() > s.stalledCount.Load():
 			writer.WriteHeader(recorder.Code)
 			fmt.Fprint(writer, recorder.Body)
 		case s.status.Load() == statusUnavailable || s.pollCount.Add(1) > 2:
@@ -426,6 +435,37 @@ func TestOrderThatIsProcessingAtTheTimeoutIsResumed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startStalledServer(t)
 			s.checkAttempt(t, "processing", all, 1, false)
+			continueTest(t, s)
+		})
+	}
+}
+
+func TestCertificateThatCannotBeDownloadedIsSuperseded(t *testing.T) {
+	const all = 100
+	for name, continueTest := range map[string]func(*testing.T, *stalledServer){
+		"the download works again": func(t *testing.T, s *stalledServer) { s.checkAttempt(t, "", 0, 1, true) },
+		"another CA works":         func(t *testing.T, s *stalledServer) { s.checkAttempt(t, statusUndownloadable, 1, 2, true) },
+		"its CA has retired":       func(t *testing.T, s *stalledServer) { s.checkAttempt(t, statusRetired, 1, 2, true) },
+		"every download gets 404": func(t *testing.T, s *stalledServer) {
+			s.checkAttempt(t, statusRetired, all, 2, false)
+			s.checkAttempt(t, statusRetired, all, 2, false)
+		},
+		"the outage is long": func(t *testing.T, s *stalledServer) {
+			for _, expectedCount := range []int64{2, 2, 3, 3} {
+				s.checkAttempt(t, statusUndownloadable, all, expectedCount, false)
+			}
+			s.checkAttempt(t, "", 0, 3, true)
+		},
+		"a further order is rejected": func(t *testing.T, s *stalledServer) {
+			s.isRateLimited.Store(true)
+			s.checkAttempt(t, statusUndownloadable, all, 1, false)
+			s.checkAttempt(t, "", 0, 1, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startStalledServer(t)
+			s.CheckInterval = time.Hour
+			s.checkAttempt(t, statusUndownloadable, all, 1, false)
 			continueTest(t, s)
 		})
 	}

@@ -31,11 +31,12 @@ type unsavedOrder struct {
 	isResumed bool
 	// discardTime ends the attempts, because the CA or the verifier may never accept this order.
 	discardTime time.Time
-	// resumptionCount counts the attempts that have found this order, or one that it has superseded, processing.
-	resumptionCount uint
+	// resumptionCount counts the attempts that have found this order, or one that it has superseded, processing or with a failed download.
+	resumptionCount   uint
+	hasFailedDownload bool
 }
 
-// maxReorderInterval is the most attempts between two orders while the last one stays processing. By default they take about 4 hours.
+// maxReorderInterval is the most attempts between two orders while the last one stays processing or cannot be downloaded. By default they take about 4 hours.
 const maxReorderInterval = 8
 
 // isReorderDue reports whether the current attempt is number 2, 4 or a multiple of maxReorderInterval.
@@ -56,8 +57,13 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		if err := r.resumeFinalization(ctx, saved); err != nil {
 			return nil, err
 		}
+	} else if r.unsaved.isUsable(r.key) && r.unsaved.hasFailedDownload {
+		if err := r.supersedeDownload(ctx, saved); err != nil {
+			return nil, err
+		}
 	}
-	if r.unsaved.isUsable(r.key) {
+	isKept := r.unsaved.isUsable(r.key)
+	if isKept {
 		r.key, r.unsaved.isResumed = r.unsaved.key, true
 	} else if err := r.completeOrder(ctx, saved, r.key); err != nil {
 		return nil, err
@@ -65,10 +71,17 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	order := r.unsaved
 	r.client.Retry = true // An abandoned order would waste its certificate.
 	download, err := r.client.DownloadCertificate(ctx, r.account, order.Certificate, acceptedMediaTypes)
-	if err != nil {
-		if !isTransient(err) {
-			r.unsaved = nil
-		}
+	order.hasFailedDownload = err != nil
+	switch {
+	case err == nil:
+	case isTransient(err):
+		return nil, err
+	case isKept: // Its CA may have retired since the order.
+		fmt.Fprintf(r.Output, "Ordering again: %v\n", err)
+		r.unsaved, r.key, r.earliestRenewal, r.client.Retry = nil, order.loadedKey, time.Time{}, !r.isDaemon
+		return r.obtainCertificate(ctx, saved)
+	default:
+		r.unsaved = nil
 		return nil, err
 	}
 	leaf, err := r.checkDownload(download.PEM)
@@ -119,7 +132,7 @@ func (r *requester) resumeFinalization(ctx context.Context, saved assessment) er
 // supersedeOrder places another order if r.unsaved is still processing, because its names may have moved to a CA that works. Unless
 // isFinished, that has failed and r.unsaved should be awaited.
 func (r *requester) supersedeOrder(ctx context.Context, saved assessment) (isFinished bool, err error) {
-	previous, loadedKey := r.unsaved, r.key
+	previous := r.unsaved
 	var current acme.Order
 	if _, err := r.client.Post(ctx, r.account, previous.URL, nil, &current); err != nil {
 		return false, nil //nolint:nilerr // The wait repeats the request.
@@ -127,6 +140,25 @@ func (r *requester) supersedeOrder(ctx context.Context, saved assessment) (isFin
 	if previous.Status = acme.StatusProcessing; current.Status != acme.StatusProcessing { // The wait reads the outcome.
 		return false, nil
 	}
+	return r.placeFurtherOrder(ctx, saved)
+}
+
+// supersedeDownload places another order if that is due and the download of r.unsaved still fails, as supersedeOrder does.
+func (r *requester) supersedeDownload(ctx context.Context, saved assessment) error {
+	if r.unsaved.resumptionCount++; !r.unsaved.isReorderDue() {
+		return nil
+	}
+	if _, err := r.client.DownloadCertificate(ctx, r.account, r.unsaved.Certificate, acceptedMediaTypes); !isTransient(err) {
+		return nil // The caller repeats the request.
+	}
+	r.earliestRenewal = time.Time{} // isReorderDue bounds these orders.
+	_, err := r.placeFurtherOrder(ctx, saved)
+	return err
+}
+
+// placeFurtherOrder replaces r.unsaved only by an order that is processing or valid. Its results are those of supersedeOrder.
+func (r *requester) placeFurtherOrder(ctx context.Context, saved assessment) (isFinished bool, err error) {
+	previous, loadedKey := r.unsaved, r.key
 	r.key = previous.key // The CA may return the same order.
 	err = r.completeOrder(ctx, saved, previous.loadedKey)
 	r.key, r.unsaved.resumptionCount = loadedKey, previous.resumptionCount

@@ -11,6 +11,10 @@ Keeping the order in that case too would stop a renewal for the whole outage of 
 A client cannot tell those two outages apart. So attempts 2, 4 and every eighth now place another order, with the same key. It supersedes the earlier one only once it is `processing` itself, so a rate limit costs no certificate.
 At first it still did if the timeout came between the rejection and the next poll, because only that poll counted as a report of `processing`. The same test found that.
 
+**The same for a valid order.** An independent test of the clients (model-labelled) stopped the first CA's readers, so that only the download failed, and then moved the names. A proxy had no certificate for 6 hours,
+and exited with 1 once the first CA had retired and the download got 404. The same attempts now place another order if one more download fails. A final rejection of a kept order's download causes one new order at once.
+As in an outage of the log, these orders use the name set's rate limit, and the last one is kept.
+
 **Limit.** The order and a new key are only in memory, so a restart or a run without `--daemon` orders again.
 
-**Test.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`.
+**Tests.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`, `TestCertificateThatCannotBeDownloadedIsSuperseded`.
