@@ -65,6 +65,8 @@ type archiver struct {
 	claim          headClaim
 	// rejectedAppend is the last one of this term, or nil.
 	rejectedAppend *walarchive.RejectedAppendError
+	// probeStep is the next step of the store's probe, or nil.
+	probeStep walarchive.ProbeStep
 	// appendLatency is the duration of the last successful append.
 	appendLatency time.Duration
 	// requiredIndex must be committed before the phase proceeds.
@@ -212,6 +214,8 @@ func (a *archiver) advance() {
 		case s.archiveHealth.isSlow && !a.record.IsActive && a.ageTicks >= a.nextReadTicks:
 			a.nextReadTicks = a.ageTicks + replayIntervalTicks // As the followers measure it.
 			a.checkHead(func() { s.archiveHealth.hasSlowReads = a.getCallLatency() > s.config.Limits.MaxArchiveLatency })
+		case commitIndex >= a.nextIndex && a.needsProbe():
+			a.callArchive(a.takeProbeStep())
 		case commitIndex >= a.nextIndex:
 			a.appendToArchive(commitIndex)
 		case (s.archiveHealth.isSlow || a.head.IsSuspended && a.record.IsActive) && s.tail.last.Index < a.nextIndex && a.proposeEmptyEntry():

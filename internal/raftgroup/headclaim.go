@@ -39,15 +39,24 @@ func (a *archiver) replaceUnknownHead() {
 // claimHead stays in phaseConfirming, so examineHead runs again. A store that fails the call decides nothing, as in any outage.
 func (a *archiver) claimHead(attempt uint32) {
 	s, head, listed, startTicks := a.session, a.head, a.listedHead, a.ageTicks
-	a.isCalling = true
-	s.writerFence.waitTicks = comparisonTicks
-	s.runArchiveCall(a.ctx, suspensionTicks*tickInterval, func(ctx context.Context) error {
+	call := func(ctx context.Context) error {
 		if err := a.archive.ClaimHead(ctx, head, attempt); err != nil {
 			return err
 		}
 		return a.archive.CheckHead(ctx, listed) // A copy may have replaced the head since the listing, and pruned its own claim.
-	}, func(err error) {
+	}
+	var advanceProbe func()
+	if a.needsProbe() {
+		call, advanceProbe = a.takeProbeStep()
+	}
+	a.isCalling = true
+	s.writerFence.waitTicks = comparisonTicks
+	s.runArchiveCall(a.ctx, suspensionTicks*tickInterval, call, func(err error) {
 		a.isCalling = false
+		if advanceProbe != nil && err == nil {
+			advanceProbe()
+			return
+		}
 		a.claim = headClaim{head: head, attempt: attempt, endTicks: startTicks + claimTicks}
 		if errors.Is(err, walarchive.ErrHeadChanged) {
 			a.claim.isRejected, a.claim.endTicks = true, a.ageTicks+comparisonTicks

@@ -78,6 +78,14 @@ func New(options Options) (*Archive, error) {
 // GetKeyID returns the value by which an object names its key and CA.
 func (a *Archive) GetKeyID() [keyIDSize]byte { return [keyIDSize]byte(a.cipher.keyID) }
 
+// StartProbe returns nil unless the store's next create would include a probe; see Prober.
+func (a *Archive) StartProbe() ProbeStep {
+	if prober, isProber := a.store.(Prober); isProber {
+		return prober.StartProbe()
+	}
+	return nil
+}
+
 // readObject returns the plaintext of an object that must exist, so that its absence is ErrCorrupt and ErrNotFound.
 func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTag, error) {
 	data, err := a.store.Get(ctx, name)

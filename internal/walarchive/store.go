@@ -36,6 +36,15 @@ type ContentMatcher interface {
 	IsListedWithContent(ctx context.Context, name string, data []byte) bool
 }
 
+// Prober is a Store that tests its service before the first Create. A caller that times its calls runs that probe itself.
+type Prober interface {
+	// StartProbe returns the first step, or nil if a probe has succeeded.
+	StartProbe() ProbeStep
+}
+
+// ProbeStep takes about as long as a Create. next is nil after the last step, and after an error.
+type ProbeStep func(ctx context.Context) (next ProbeStep, err error)
+
 // MaxListLimit is the largest limit of Store.List, and the page size of S3.
 const MaxListLimit = 1000
 

@@ -25,6 +25,10 @@ type ArchiveServer struct {
 	Key [walarchive.KeySize]byte
 	// IsDown fails every call, and IsFull every create.
 	IsDown, IsFull bool
+	// ProbeStepCount is the number of writes that precede the first create of each process, as in a bucket.
+	ProbeStepCount int
+	// ProbingCreateCount counts the creates that have included such writes.
+	ProbingCreateCount int
 	// HasOpaqueETags means that no listing identifies the content of an object.
 	HasOpaqueETags bool
 	// Latency is the duration of every call, and WriteLatency is added to that of a create.
@@ -103,7 +107,29 @@ func (c archiveClient) checkConnection(isUrgent bool) error {
 	return nil
 }
 
-func (c archiveClient) Create(ctx context.Context, incarnation uint64, name string, data []byte) error {
+func (c archiveClient) StartProbe() walarchive.ProbeStep {
+	if c.process.probeStepCount >= c.server.ProbeStepCount {
+		return nil
+	}
+	return func(context.Context) (walarchive.ProbeStep, error) {
+		if err := c.checkConnection(false); err != nil {
+			return nil, err
+		}
+		c.process.workDuration += c.server.WriteLatency
+		c.process.probeStepCount++
+		return c.StartProbe(), nil
+	}
+}
+
+func (c archiveClient) Create(ctx context.Context, incarnation uint64, name string, data []byte) (err error) {
+	if c.StartProbe() != nil {
+		c.server.ProbingCreateCount++
+	}
+	for step := c.StartProbe(); step != nil; {
+		if step, err = step(ctx); err != nil {
+			return err
+		}
+	}
 	if err := c.checkConnection(walarchive.IsLogName(name)); err != nil {
 		return err
 	}

@@ -126,6 +126,8 @@ type Process struct {
 	workDuration time.Duration
 	// deadConnections are those to the archive on which the next call times out.
 	deadConnections [2]bool
+	// probeStepCount counts towards ArchiveServer.ProbeStepCount.
+	probeStepCount int
 }
 
 // IsAlive reports whether the process has not been killed.

@@ -3,6 +3,7 @@ package s3store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/rand"
@@ -59,38 +60,48 @@ func (s *Store) describeError(name string, err error) error {
 	return fmt.Errorf("s3://%s/%s%s: %w", s.bucket, s.prefix, name, err)
 }
 
-// probeConditionalCreate precedes the first create. Some services ignore If-None-Match, and would let two leaders
-// overwrite each other's entries.
-func (s *Store) probeConditionalCreate(ctx context.Context) error {
+// StartProbe implements walarchive.Prober. Some services ignore If-None-Match, and would let two leaders overwrite each other's entries.
+func (s *Store) StartProbe() walarchive.ProbeStep {
 	if s.isProbed.Load() {
 		return nil
 	}
 	name := s.group + "/probe/" + rand.Text()
-	if err := s.putIfAbsent(ctx, name, []byte("first")); err != nil {
-		return err
+	deleteObject := func(ctx context.Context) (walarchive.ProbeStep, error) {
+		if err := s.Delete(ctx, name); err != nil {
+			return failProbe(err)
+		}
+		s.isProbed.Store(true)
+		return nil, nil
 	}
-	secondErr := s.putIfAbsent(ctx, name, []byte("second"))
-	if err := s.Delete(ctx, name); err != nil {
-		return err
+	repeatCreate := func(ctx context.Context) (walarchive.ProbeStep, error) {
+		err := s.putIfAbsent(ctx, name, []byte("second"))
+		if errors.Is(err, walarchive.ErrExists) {
+			return deleteObject, nil
+		}
+		return failProbe(cmp.Or(s.Delete(ctx, name), err, s.describeError("", errors.New("the service ignores If-None-Match, so it cannot store a WAL archive"))))
 	}
-	if secondErr == nil {
-		return s.describeError("", errors.New("the service ignores If-None-Match, so it cannot store a WAL archive"))
+	return func(ctx context.Context) (walarchive.ProbeStep, error) {
+		if err := s.putIfAbsent(ctx, name, []byte("first")); err != nil {
+			return failProbe(err)
+		}
+		return repeatCreate, nil
 	}
-	if !errors.Is(secondErr, walarchive.ErrExists) {
-		return secondErr
-	}
-	s.isProbed.Store(true)
-	return nil
+}
+
+// failProbe does not wrap cause, because ErrExists would refer to the wrong object.
+func failProbe(cause error) (walarchive.ProbeStep, error) {
+	return nil, errors.New("testing the conditional create: " + cause.Error())
 }
 
 // Create implements walarchive.Store.
-func (s *Store) Create(ctx context.Context, expectedIncarnation uint64, name string, data []byte) error {
+func (s *Store) Create(ctx context.Context, expectedIncarnation uint64, name string, data []byte) (err error) {
 	if expectedIncarnation != incarnation {
 		return walarchive.ErrIncarnationChanged
 	}
-	if err := s.probeConditionalCreate(ctx); err != nil {
-		// The cause is not wrapped, because ErrExists would refer to the wrong object.
-		return errors.New("testing the conditional create: " + err.Error())
+	for step := s.StartProbe(); step != nil; {
+		if step, err = step(ctx); err != nil {
+			return err
+		}
 	}
 	return s.putIfAbsent(ctx, name, data)
 }
