@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -200,6 +201,54 @@ func TestPendingSizeThatTheMirrorWithdrawsCausesNoHalt(t *testing.T) {
 	c.shard.Issue(1)
 	c.waitForSizes(2, 2, c.mirrors...)
 	c.shard.Issue(1)
+}
+
+// withdrawingTransport claims a larger size in each response to add-checkpoint, unless claimedSize is 0. It withdraws a claim only after the second next.
+type withdrawingTransport struct {
+	mirrorclient.Transport
+	mutex       sync.Mutex
+	claimedSize uint64
+	withdrawals map[uint64]func(*mirrorclient.Response, error) // by the claimed size that they wait for
+}
+
+func (w *withdrawingTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.claimedSize == 0:
+		w.Transport.Send(request, done)
+	case request.Path == mirrorapi.PathAddCheckpoint:
+		w.claimedSize++
+		go done(&mirrorclient.Response{StatusCode: http.StatusConflict, Body: mirrorapi.MarshalSize(w.claimedSize)}, nil)
+		if withdraw := w.withdrawals[w.claimedSize]; withdraw != nil {
+			go withdraw(&mirrorclient.Response{StatusCode: http.StatusNoContent}, nil)
+		}
+	case strings.HasSuffix(request.Path, mirrorapi.PathPendingCheckpoint) && w.withdrawals[w.claimedSize+2] == nil:
+		w.withdrawals[w.claimedSize+2] = done
+	default:
+		go done(&mirrorclient.Response{StatusCode: http.StatusServiceUnavailable}, nil)
+	}
+}
+
+func TestMirrorThatSlowlyWithdrawsChangingClaimsDoesNotStopIssuance(t *testing.T) {
+	transport := &withdrawingTransport{withdrawals: make(map[uint64]func(*mirrorclient.Response, error))}
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		if transport.Transport == nil {
+			transport.Transport = config.Mirrors[4].Transport
+		}
+		config.Mirrors[4].Transport = transport
+	}})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	transport.mutex.Lock()
+	transport.claimedSize = 1000
+	transport.mutex.Unlock()
+	cluster.WaitUntil("a claim is under examination", func() bool {
+		transport.mutex.Lock()
+		defer transport.mutex.Unlock()
+		return len(transport.withdrawals) > 0
+	})
+	shard.Issue(1)
 }
 
 // startClusterWithFalseClaim halts the sequencer through the first mirror, which responds with statusCode and size 9 to every add-checkpoint.

@@ -128,7 +128,7 @@ func (l *leader) advance() {
 	if current == phaseHalted && l.IsActive() {
 		l.recordHaltStart()
 	}
-	if current == phaseHalted || !l.IsActive() || l.detector.claims.openCount > 0 {
+	if current == phaseHalted || !l.IsActive() || len(l.detector.claims.examinedMirrors) > 0 {
 		return
 	}
 	if current == phaseCheckingHistory {

@@ -19,8 +19,8 @@ import (
 // root. It halts the sequencer nevertheless, unless the mirror's next response withdraws it
 // (journal/foreign-mirror-pending-size.md).
 type mirrorClaims struct {
-	// openCount is the number of claims under examination. The leader starts nothing while it is positive.
-	openCount int
+	// examinedMirrors contains the index of each mirror with a claim under examination. The leader starts nothing unless it is empty.
+	examinedMirrors map[int]bool
 	// withdrawnSizes contains, by mirror index, the last claim that was examined. Repeating it delays no round.
 	withdrawnSizes map[int]uint64
 }
@@ -34,21 +34,23 @@ func (m Mirror) getID() string { return m.Verifier.ID().String() }
 func (m Mirror) describe() string { return "mirror " + m.getID() }
 
 // examineClaim halts the sequencer unless the mirror with index withdraws claimedSize. signedSize, which is smaller, is
-// the largest size that this leader or an earlier one is known to have signed.
+// the largest size that this leader or an earlier one is known to have signed. A claim during an examination counts only
+// when the mirror repeats it afterwards, because overlapping examinations could block the leader forever.
 func (d *rollbackDetector) examineClaim(index int, claimedSize, signedSize uint64) {
-	if !d.IsActive() || d.claims.withdrawnSizes[index] == claimedSize {
+	if !d.IsActive() || d.claims.examinedMirrors[index] || d.claims.withdrawnSizes[index] == claimedSize {
 		return
 	}
 	if d.claims.withdrawnSizes == nil {
 		d.claims.withdrawnSizes = make(map[int]uint64)
+		d.claims.examinedMirrors = make(map[int]bool)
 	}
 	d.claims.withdrawnSizes[index] = claimedSize
-	d.claims.openCount++
+	d.claims.examinedMirrors[index] = true
 	closeClaim := func(err error) {
 		if err != nil {
 			delete(d.claims.withdrawnSizes, index) // The uploader's next attempt repeats the claim.
 		}
-		d.claims.openCount--
+		delete(d.claims.examinedMirrors, index)
 		d.advanceLeader()
 	}
 	mirror, origin := d.config.Mirrors[index], mtc.LogOrigin(d.ca.ID, d.log.Number)
