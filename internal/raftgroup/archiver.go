@@ -21,6 +21,8 @@ const (
 	suspendedRetryTicks  = 10
 	archiveCallTimeout   = 10 * time.Second
 	maxArchiveBatchBytes = 16 << 20
+	// An append that times out halves the size of the next appendsPerHalving batches, up to maxBatchHalvings times.
+	appendsPerHalving, maxBatchHalvings = 4, 6
 )
 
 // ArchiveStatus describes the archive as the leader sees it.
@@ -67,6 +69,8 @@ type archiver struct {
 	rejectedAppend *walarchive.RejectedAppendError
 	// probeStep is the next step of the store's probe, or nil.
 	probeStep walarchive.ProbeStep
+	// reducedAppendCount is the number of successful appends until a batch may have maxArchiveBatchBytes again.
+	reducedAppendCount int
 	// appendLatency is the duration of the last successful append.
 	appendLatency time.Duration
 	// requiredIndex must be committed before the phase proceeds.
@@ -272,6 +276,9 @@ func (a *archiver) callArchive(call func(context.Context) error, succeed func())
 	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
 		if callNumber != a.callCount {
 			return // See giveUpHeadRead.
+		}
+		if a.isAppending {
+			a.adaptBatchSize(err)
 		}
 		a.isCalling, a.isAppending = false, false
 		if phase == phaseAppending {
@@ -489,7 +496,8 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 		a.recordArchiveError(fmt.Errorf("the log has been compacted beyond index %d", a.nextIndex))
 		return
 	}
-	entries, err := s.log.Entries(a.nextIndex, commitIndex+1, maxArchiveBatchBytes)
+	halvingCount := (a.reducedAppendCount + appendsPerHalving - 1) / appendsPerHalving
+	entries, err := s.log.Entries(a.nextIndex, commitIndex+1, maxArchiveBatchBytes>>halvingCount)
 	if err != nil {
 		s.fail(err)
 		return
@@ -528,6 +536,15 @@ func (a *archiver) appendToArchive(commitIndex uint64) {
 			a.observeOwnHead()
 		}
 	})
+}
+
+// adaptBatchSize takes the result of an append. On a slow link, a full batch of a backlog would miss archiveCallTimeout every time.
+func (a *archiver) adaptBatchSize(err error) {
+	if err == nil {
+		a.reducedAppendCount = max(a.reducedAppendCount-1, 0)
+	} else if a.getCallLatency() >= archiveCallTimeout/2 {
+		a.reducedAppendCount = min(a.reducedAppendCount+appendsPerHalving, maxBatchHalvings*appendsPerHalving)
+	}
 }
 
 // requestConfirmation makes the archiver check the head with a call that starts from now on, and returns that call's number.

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -273,5 +274,23 @@ func TestHigherLatencyLimitKeepsASlowArchiveComplete(t *testing.T) {
 	g.archive.WriteLatency = 500 * time.Millisecond
 	g.startAll()
 	g.commit(30)
+	g.checkArchiveHasEverything()
+}
+
+func TestArchiveCatchesUpOverASlowLink(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.archive, g.retainedLogBytes = simenv.NewArchiveServer(), 64<<20
+	g.startAll()
+	g.awaitCompleteArchive()
+	g.archive.IsDown, g.archive.MaxCreateBytes = true, 1<<20
+	g.commit(1)
+	source := rand.NewChaCha8([32]byte{})
+	for range 24 {
+		command := make([]byte, 64<<10)
+		_, _ = source.Read(command) // It must not be compressible.
+		testutil.RequireNoError(t, g.awaitOutcome(g.propose(g.findLeader(), string(command))))
+	}
+	g.archive.IsDown = false
+	g.Run(5 * archiveCallTimeout)
 	g.checkArchiveHasEverything()
 }

@@ -14,7 +14,10 @@ import (
 // ArchiveName is the name of the ArchiveServer for Block.
 const ArchiveName = "wal-archive"
 
-const deadConnectionTimeout = 1200 * time.Millisecond
+const (
+	deadConnectionTimeout = 1200 * time.Millisecond
+	transferTimeout       = 10 * time.Second
+)
 
 var errArchiveUnreachable = errors.New("the archive refused the connection")
 
@@ -25,6 +28,8 @@ type ArchiveServer struct {
 	Key [walarchive.KeySize]byte
 	// IsDown fails every call, and IsFull every create.
 	IsDown, IsFull bool
+	// MaxCreateBytes, unless it is 0, makes a larger create fail after the timeout of a store's client, as on a slow link.
+	MaxCreateBytes int
 	// ProbeStepCount is the number of writes that precede the first create of each process, as in a bucket.
 	ProbeStepCount int
 	// ProbingCreateCount counts the creates that have included such writes.
@@ -134,6 +139,10 @@ func (c archiveClient) Create(ctx context.Context, incarnation uint64, name stri
 		return err
 	}
 	c.process.workDuration += c.server.WriteLatency
+	if limit := c.server.MaxCreateBytes; limit != 0 && len(data) > limit {
+		c.process.workDuration += transferTimeout
+		return errors.New("the upload to the archive has timed out")
+	}
 	if c.server.IsFull {
 		return errors.New("the disk of the archive is full")
 	}
