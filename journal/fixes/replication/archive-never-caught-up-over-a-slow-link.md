@@ -10,4 +10,4 @@
 
 **Cost.** On such a link, every fifth append of a backlog times out. After a store has hung, a backlog needs up to 24 appends to reach full batches.
 
-**Test.** `TestArchiveCatchesUpOverASlowLink`.
+**Test.** `TestArchiveCatchesUpOverASlowLink`. With the finder's script the archive was complete after 80 s, of which 40 s were the timeouts of four halvings.
