@@ -55,11 +55,20 @@ A model-labelled review, by a model that wrote none of them.
 | `TestSlowShardRejectsOnlyItsOwnNewOrders` stalls twice (5ebf54c0) | **Slightly weaker:** the orders that waited during the other shard's issuance no longer had to be stored. It is the original again, in virtual time. |
 | `TestEventCountsOnceAndItsLastJobRefundsIt` (ae0c20ea) | Stricter. The one changed expectation was the bug. Four new cases cover what it protected, that no job refunds another's charge, and the old result is still required of earlier commands. |
 | `TestGracePeriodEndsADayAfterTheWindowOnTheLeadersClock` (d97ff7ce) | Stricter: the same six cases with their messages, with the local clock a year ahead and behind, and an unconfirmed clock. |
-| `TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts` was deleted with its mechanism (953903fd) | `TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds` covers the reduction. No congestion of a shard reaches the handshakes' controller any more. The recovery is **weaker, as the design is**: half the window after 3 s and every order on time after 10 s, where no order waited after 3 s. |
+| `TestCongestionDelaysOnlyRequestsAndOnlyWhileItLasts` was deleted with its mechanism (953903fd) | `TestWindowShrinksUnderCongestionAndGrowsWithinThreeSeconds` covers the reduction. No congestion of a shard reaches the handshakes' controller any more. The recovery **was weaker**: half the window after 3 s and every order on time after 10 s, where no order waited after 3 s. |
 | `TestNodesThatMissedAnActivationConfirmNoKeyCompromise` gives the new CA 10% instead of 100% (968cb846) | The same assertions, and the old setup had a race. With 100% the outdated frontend is ready for a moment, and then not, with the outdated file in its reason. In one such run it confirmed nothing either, but rejected the first report before it revoked, so the last step's `alreadyRevoked` needs the 10%. No test keeps that case. |
 | `TestSlowArchiveSeeds` ran a quarter of the seeds, and no unreadable object followed (658fa96c) | **Was weaker,** and is undone. |
 | `TestUnknownOwnHeadIsReplacedDuringAReadOutage` waited for the end of the suspension (6016968e) | **Was weaker:** with hanging reads of the log, the restore followed after up to 80 s instead of 30 s. The original two cases have their limit again. |
 | An independent test's script derived an order's URL from the landmark URL, which has gained a segment | Removing the last segment first is as strict, because only the setup uses it, and that copy passes. The manual of a9db680f listed `/landmark-cert/ID`, but told clients to take every URL from responses, and such URLs still work. |
+
+### Restored afterwards
+
+| Was weaker | Now |
+|---|---|
+| Any fault of a recorded run excused a `badNonce` (8a9f70b9) | [None does](fixes/tests/nonce-check-missed-the-faults.md). |
+| The simulated operator followed the other group's advice to override after any earlier loss of that group (e85d918f, 9c44edb2) | Only once the shared store has returned to a backup from before the end of that group's recovery. The case is rare: none of 59 seeds with a loss of each group needed that override, 29 of them with such a backup forced. |
+| `TestRepliesReportTheLastOutageOfTheMirrors` no longer saw a busy time above 0, nor an outage end it (241fff99) | It saturates the links, and requires both. |
+| The recovery from congestion had 10 s instead of 3 | `TestNoOrderWaitsThreeSecondsAfterCongestion` has the deleted test's load of half the capacity, and also 20 s of congestion. The window passes unchanged: the 10 s belong to a load of 80%. |
 
 ### What the seeds detect
 

@@ -141,9 +141,12 @@ func (f *faultInjector) isolateFromArchive(n *node) {
 	f.after(2*maxFaultLength, f.Heal)
 }
 
-func (c *cluster) restoreOldArchive() {
+// restoreOldArchive returns the index of the restored backup in archiveBackups, or -1 for an empty store.
+func (c *cluster) restoreOldArchive() (backupIndex int) {
 	stores := append([]*walarchive.MemoryStore{walarchive.NewMemoryStore()}, c.archiveBackups...)
-	c.archive.ReplaceStore(stores[c.Random.IntN(len(stores))])
+	index := c.Random.IntN(len(stores))
+	c.archive.ReplaceStore(stores[index])
+	return index - 1
 }
 
 func (f *faultInjector) corruptArchive(*node) {

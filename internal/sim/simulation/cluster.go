@@ -110,6 +110,10 @@ type group struct {
 	tableCorruptionTime time.Duration
 	// isRecovering is set from a loss beyond the fault model until the operator is done, and hasLostData from then on too.
 	isRecovering, hasLostData bool
+	// lostArchiveBackupCount is the number of cluster.archiveBackups that precede the end of the group's last recovery.
+	lostArchiveBackupCount int
+	// hasLostArchive is set once the other group's loss has restored one of those.
+	hasLostArchive bool
 }
 
 func (g *group) listNames() (names []string) {

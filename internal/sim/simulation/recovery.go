@@ -95,7 +95,9 @@ func (r *recovery) recoverFromLoss(g *group) {
 		g.hasLostData, g.isRecovering = true, true
 		r.putOrdersAtRisk()
 		if kind.inject(r, g); r.shape.hasArchive {
-			r.restoreOldArchive()
+			other, backupIndex := r.getOtherGroup(g), r.restoreOldArchive()
+			g.hasLostArchive = false
+			other.hasLostArchive = other.hasLostArchive || backupIndex >= 0 && backupIndex < other.lostArchiveBackupCount
 		}
 		r.After(operatorInterval, func() { r.operate(g, &stableCount) })
 	})
@@ -103,7 +105,7 @@ func (r *recovery) recoverFromLoss(g *group) {
 	r.waitForGroup(g, "serves again", func() bool { return stableCount > 2 && r.isSequencerResponding() })
 	stableCount = 0
 	r.waitForGroup(g, "keeps serving", func() bool { return stableCount > 1 })
-	g.isRecovering = false
+	g.isRecovering, g.lostArchiveBackupCount = false, len(r.archiveBackups)
 	r.logger.Info("recovered from a loss", "group", g.name)
 	for _, o := range r.orders {
 		if o.isAtRisk && o.progress >= orderValidated && r.SampleChance(0.5) {
@@ -138,7 +140,7 @@ func (r *recovery) recoverFromReturnedDisk(g *group) {
 	r.putOrdersAtRisk()
 	r.operate(g, &stableCount)
 	r.waitForGroup(g, "serves again", func() bool { return stableCount > 2 && r.isSequencerResponding() })
-	g.isRecovering = false
+	g.isRecovering, g.lostArchiveBackupCount = false, len(r.archiveBackups)
 }
 
 func (r *recovery) putOrdersAtRisk() {
@@ -175,12 +177,17 @@ func (r *recovery) operate(g *group, stableCount *int) {
 			delay = overrideDelay
 		}
 	}
-	for _, other := range []*group{r.shard, r.sequencers} {
-		if other != g && other.hasLostData && r.overrideArchiveConflict(other) {
-			*stableCount, delay = 0, overrideDelay
-		}
+	if other := r.getOtherGroup(g); other.hasLostArchive && r.overrideArchiveConflict(other) {
+		*stableCount, delay = 0, overrideDelay
 	}
 	r.After(delay, func() { r.operate(g, stableCount) })
+}
+
+func (c *cluster) getOtherGroup(g *group) *group {
+	if g == c.shard {
+		return c.sequencers
+	}
+	return c.shard
 }
 
 // overrideArchiveConflict follows the advice of a group that shares the old store. After an earlier loss that the group
