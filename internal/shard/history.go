@@ -151,9 +151,17 @@ func (h *historyChecker) advanceCheck(l *leader) string {
 		h.skipUsedEpoch(check)
 	}
 	if !isOverridden && !h.isConfirmed() {
-		return "waiting for the sequencer or the WAL archive to confirm that the shard has lost no data"
+		return "waiting for the sequencer or the WAL archive to confirm that the shard has lost no data" + h.describeRetirement()
 	}
 	return ""
+}
+
+// describeRetirement returns the advice for a check that only some of the active CAs have responded to, or "".
+func (h *historyChecker) describeRetirement() string {
+	if len(h.listUnresponsiveCAs(h.check)) == 0 || h.check.logged == (loggedPositions{}) {
+		return ""
+	}
+	return "; if a CA is lost, reload the shards with its retirement before set-shares (docs/operation/keys.md)"
 }
 
 // listUnresponsiveCAs returns the indexes of the active CAs whose position is not in check.

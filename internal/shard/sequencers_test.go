@@ -99,6 +99,22 @@ func TestHistoryCheckCoversEveryCA(t *testing.T) {
 	}
 }
 
+// The shard stores the shares, so it must serve before the frontends can accept the retirement.
+func TestRetirementOfALostCAEndsTheHistoryCheck(t *testing.T) {
+	f := newTwoCAFixture(t)
+	f.positionError = rpc.ErrUnavailable
+	f.machine.CutPower()
+	f.machine.Start()
+	f.environment.Run(time.Minute)
+	if status := f.shard.replica.Status(); status.Ready || !strings.Contains(status.Reason, "reload the shards with its retirement") {
+		t.Fatalf("the status is %+v, expected a wait with the advice to retire the CA", status)
+	}
+	f.shard.SetSequencers([]Sequencer{{IsRetired: true}, f.shard.config.Sequencers[1]})
+	f.environment.Run(5 * time.Second)
+	order, _ := f.finalizeForCA("a.test", 1)
+	f.checkStatus(order, acme.StatusValid)
+}
+
 // The first CA is lost under load, and the operator gives its names to the second.
 func TestFullBacklogOfOneCAStopsNoOtherCA(t *testing.T) {
 	f := newTwoCAFixture(t)
