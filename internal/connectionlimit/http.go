@@ -42,7 +42,7 @@ func TrackRequests(server *http.Server) {
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		source, size := FindConnection(request), requestOverhead
 		if request.ProtoMajor == 2 {
-			size += int(min(uint64(request.ContentLength), http2ReceiveWindow)) // An unknown length is -1.
+			size += int(min(uint64(request.ContentLength), uint64(server.HTTP2.MaxReceiveBufferPerStream))) // An unknown length is -1.
 		}
 		source.BeginRequest()
 		defer source.EndRequest()

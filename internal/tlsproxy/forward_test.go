@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"heliotrope.example/mtca/internal/testutil"
@@ -128,4 +129,41 @@ func TestParallelUploadsToASerialUpstreamFinish(t *testing.T) {
 		})
 	}
 	uploads.Wait()
+}
+
+func TestAllStreamsOfAConnectionFitTheMemoryLimit(t *testing.T) {
+	var arrivalCount atomic.Int64
+	allArrived := make(chan struct{})
+	p := startProxy(t, 2*testTimeout, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if arrivalCount.Add(1) == maxStreamCount {
+			close(allArrived)
+		}
+		discardBody(writer, request)
+	}))
+	transport := &http.Transport{TLSClientConfig: p.tlsConfig.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	var uploads sync.WaitGroup
+	var failureCount atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range maxStreamCount {
+		reader, writer := io.Pipe() // A body of unknown length is charged for a whole window.
+		uploads.Go(func() {
+			select {
+			case <-allArrived:
+			case <-ctx.Done():
+			}
+			_ = writer.Close()
+		})
+		uploads.Go(func() {
+			response, err := transport.RoundTrip(p.newRequest(http.MethodPut, "/", reader))
+			if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+				failureCount.Add(1)
+				cancel()
+			}
+		})
+	}
+	if uploads.Wait(); failureCount.Load() > 0 {
+		t.Errorf("%d of %d uploads have failed", failureCount.Load(), maxStreamCount)
+	}
 }

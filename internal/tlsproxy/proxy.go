@@ -32,6 +32,9 @@ const (
 	shutdownTimeout = 10 * time.Second
 )
 
+// streamWindowSize lets maxStreamCount uploads, with their overhead, fit into connectionlimit.MaxMemorySize.
+const streamWindowSize = 480 << 10
+
 // clientLimits are the limits that tests lower.
 type clientLimits struct {
 	maxConnectionCount int           // for each listener
@@ -107,7 +110,8 @@ func (l clientLimits) newServer(handler http.Handler, logger *log.Logger) *http.
 	connectionlimit.TrackRequests(server)
 	// With a smaller window, the uploads that wait for the upstream would block the one that it reads. Each stream is charged for its own.
 	server.HTTP2.MaxConcurrentStreams = maxStreamCount
-	server.HTTP2.MaxReceiveBufferPerConnection = maxStreamCount * server.HTTP2.MaxReceiveBufferPerStream
+	server.HTTP2.MaxReceiveBufferPerStream = streamWindowSize
+	server.HTTP2.MaxReceiveBufferPerConnection = maxStreamCount * streamWindowSize
 	return server
 }
 
