@@ -440,6 +440,17 @@ func TestOrderThatIsProcessingAtTheTimeoutIsResumed(t *testing.T) {
 	}
 }
 
+func TestKnownIssueEachRunFinalizesAnotherOrderInAnOutage(t *testing.T) {
+	const runCount, all = 3, 100
+	s := startStalledServer(t)
+	for index := range int64(runCount) {
+		s.requester = newRequester(s.Config)
+		s.checkAttempt(t, "processing", all, index+1, false)
+	}
+	violation := fmt.Errorf("%d runs have finalized %d orders", runCount, s.finalizedCount.Load())
+	testutil.ExpectFailure(t, violation, "3 runs have finalized 3 orders")
+}
+
 func TestCertificateThatCannotBeDownloadedIsSuperseded(t *testing.T) {
 	const all = 100
 	for name, continueTest := range map[string]func(*testing.T, *stalledServer){
