@@ -110,7 +110,9 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	if err := s.scanDirectory(mtc.NewSerial(tree.LogNumber, record.CertifiedSize)); err != nil {
 		return err
 	}
-	s.isWritten[tree] = true
+	if tree.Size > record.CertifiedSize { // Otherwise scanDirectory has deleted the record, and would never delete its key.
+		s.isWritten[tree] = true
+	}
 	s.lastWritten, s.certifiedSize = tree, record.CertifiedSize
 	return nil
 }

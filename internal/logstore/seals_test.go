@@ -96,3 +96,13 @@ func TestNoSealRecordIsAcknowledgedFromADeletedDirectory(t *testing.T) {
 		testutil.RequireNoError(t, fs.RemoveAll("/seals"))
 	}
 }
+
+func TestObsoleteSealRecordsUseNoMemory(t *testing.T) {
+	store := NewSealStore(vfs.NewMem(), "/logs/seals")
+	for size := range uint64(100) {
+		testutil.RequireNoError(t, store.Add(&sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{Size: size + 1}, CertifiedSize: size + 1}))
+	}
+	if count := len(store.isWritten); count != 0 {
+		t.Errorf("the store has %d keys of deleted records, expected none", count)
+	}
+}
