@@ -43,6 +43,8 @@ type mirroredLog struct {
 	stateFile   *stateFile    // guarded by mutex
 	minimumSize *minimumSize  // guarded by mutex; nil until known
 	viewSaved   chan struct{} // guarded by mutex; the next saveView closes and replaces it
+	// inheritedCheckpoints are those that peers had cosigned before a reload opened the log again. It is immutable.
+	inheritedCheckpoints []mtc.Checkpoint
 
 	seals     *logstore.SealStore
 	sealMutex sync.Mutex // serializes addSeal

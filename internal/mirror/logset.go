@@ -54,8 +54,12 @@ func (m *Mirror) SetLogs(configs []LogConfig) error {
 		case limiters[caID] == nil:
 			limiters[caID] = rate.NewLimiter(subtreeSigningRate, subtreeSigningRate)
 		}
-		if log == nil || log.needsReopening(config) {
+		if log == nil {
 			log = newMirroredLog(&m.config, config, limiters[caID])
+		} else if log.needsReopening(config) {
+			checkpoints := log.listUnreachedCheckpoints()
+			log = newMirroredLog(&m.config, config, limiters[caID])
+			log.inheritedCheckpoints = checkpoints
 		}
 		next.ordered, next.byOrigin[log.Origin], next.byPath[log.path] = append(next.ordered, log), log, log
 	}

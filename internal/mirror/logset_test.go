@@ -31,3 +31,29 @@ func TestReloadCorrectsTheSourceOfALogThatItsPeersHaveConfirmed(t *testing.T) {
 		t.Errorf("the mirror is not ready a minute after the reload: %s", status.Reason)
 	}
 }
+
+func TestReloadKeepsTheCheckpointsOfUnreachablePeers(t *testing.T) {
+	cluster := startCluster(t, 900, 3)
+	restored := cluster.Mirrors[0]
+	cluster.Certify(100)
+	oldDisk := restored.Disk.Clone()
+	cluster.Certify(600)
+	forked := cluster.Log.Fork(100)
+	forked.Seal(100)
+	cluster.RestartCA(forked)
+	var logs []mirror.LogConfig
+	restored.Configure = func(config *mirror.Config) { logs = config.Logs }
+	restored.Restart(oldDisk)
+	cluster.Seal(900)
+	cluster.Run(time.Minute)
+
+	cluster.Mirrors[1].Kill()
+	cluster.Mirrors[2].Kill()
+	for range 2 { // The second reload precedes the first one's query.
+		testutil.RequireNoError(t, restored.Server.SetLogs(logs))
+	}
+	cluster.Run(time.Minute)
+	if status := restored.GetStatus(); status.CosignedSize != 100 || status.IsServing {
+		t.Errorf("status is %+v, expected size 100 and no reads", status)
+	}
+}

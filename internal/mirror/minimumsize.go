@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/api/mirrorapi"
@@ -119,7 +120,15 @@ func (r *minimumSizeResolver) query(attempt int) {
 		}
 		// The log has ruled out its own rollback before it signed size, so peers that do not respond are skipped.
 		responses := make(peerResponses)
-		r.peers.query(responses, r.peers.fetchCosignedCheckpoint, func() { r.refresh(r.peers.mergeResponses(responses, size), 0) })
+		r.peers.query(responses, r.peers.fetchCosignedCheckpoint, func() {
+			minimum := r.peers.mergeResponses(responses, size)
+			for _, checkpoint := range r.log.inheritedCheckpoints {
+				if !slices.Contains(minimum.checkpoints, checkpoint) {
+					minimum.addCheckpoint(&mtc.SignedCheckpoint{Checkpoint: checkpoint})
+				}
+			}
+			r.refresh(minimum, 0)
+		})
 	})
 }
 
@@ -213,6 +222,20 @@ func (r *minimumSizeResolver) queryPendingCheckpoints(responses peerResponses, d
 		}
 		r.loop.After(maxQueryRetryDelay, func() { r.queryPendingCheckpoints(responses, done) })
 	})
+}
+
+// listUnreachedCheckpoints returns the peers' cosigned checkpoints while the log is below its minimum size. They may show another branch,
+// and those peers may not respond again. FloorFromCheckpoint has pending checkpoints instead, which an operator can discard.
+func (l *mirroredLog) listUnreachedCheckpoints() []mtc.Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.view.Load().minimumSizeError == nil || l.FloorFromCheckpoint:
+		return nil
+	case l.minimumSize == nil:
+		return l.inheritedCheckpoints
+	}
+	return l.minimumSize.checkpoints
 }
 
 func (l *mirroredLog) setMinimumSize(minimum *minimumSize) {
