@@ -440,6 +440,60 @@ func TestOrderThatIsProcessingAtTheTimeoutIsResumed(t *testing.T) {
 	}
 }
 
+// startFailingCA returns a daemon's requester. fail may replace the responses that concern the first certificate, and reports whether it has.
+func startFailingCA(t *testing.T, orderCount *atomic.Int64, fail func(http.ResponseWriter, *http.Request) bool) *requester {
+	counter := countFinalizations(orderCount)
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if orderCount.Load() != 1 || !fail(writer, request) {
+			counter(writer, request, next)
+		}
+	})
+	config.CheckInterval = time.Hour
+	r := newRequester(config)
+	r.isDaemon = true
+	return r
+}
+
+func TestRetirementDuringTheFirstDownloadEndsNoDaemon(t *testing.T) {
+	var orderCount atomic.Int64
+	var isRetired atomic.Bool
+	r := startFailingCA(t, &orderCount, func(writer http.ResponseWriter, request *http.Request) bool {
+		switch {
+		case !strings.Contains(request.URL.Path, "certZ"):
+			return false
+		case isRetired.Swap(true):
+			writeProblem(writer, http.StatusNotFound, acme.Malformed, statusRetired)
+		default:
+			writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+		}
+		return true
+	})
+	if _, _, err := r.updateCertificate(t.Context()); !isTransient(err) {
+		t.Fatalf("the error is %v, expected a transient one", err)
+	}
+	if _, _, err := r.updateCertificate(t.Context()); err != nil || orderCount.Load() != 2 {
+		t.Errorf("the error is %v after %d orders, expected none after 2", err, orderCount.Load())
+	}
+}
+
+func TestResumedCertificateWithoutRenewalInformationIsSuperseded(t *testing.T) {
+	var orderCount atomic.Int64
+	var hasFailed atomic.Bool
+	r := startFailingCA(t, &orderCount, func(writer http.ResponseWriter, request *http.Request) bool {
+		if !isRenewalInfoRequest(request) && (!strings.Contains(request.URL.Path, "certZ") || hasFailed.Swap(true)) {
+			return false
+		}
+		writer.Header().Set("Retry-After", "3600") // That is beyond the timeout, and so ends the attempt.
+		writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+		return true
+	})
+	for attempt := 1; attempt <= 4; attempt++ {
+		if _, _, err := r.updateCertificate(t.Context()); (err == nil) != (attempt == 4) {
+			t.Fatalf("attempt %d has the error %v, expected success only in attempt 4", attempt, err)
+		}
+	}
+}
+
 func TestKnownIssueEachRunFinalizesAnotherOrderInAnOutage(t *testing.T) {
 	const runCount, all = 3, 100
 	s := startStalledServer(t)

@@ -32,8 +32,10 @@ type unsavedOrder struct {
 	// discardTime ends the attempts, because the CA or the verifier may never accept this order.
 	discardTime time.Time
 	// resumptionCount counts the attempts that have found this order, or one that it has superseded, processing or with a failed download.
-	resumptionCount   uint
+	resumptionCount uint
+	// hasFailedDownload is also set if the renewal information of the certificate, which then has certificateID, was unavailable.
 	hasFailedDownload bool
+	certificateID     string
 }
 
 // maxReorderInterval is the most attempts between two orders while the last one stays processing or cannot be downloaded. By default they take about 4 hours.
@@ -69,7 +71,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		return nil, err
 	}
 	order := r.unsaved
-	r.client.Retry = true // An abandoned order would waste its certificate.
+	r.client.Retry, r.retriedErr = true, nil // An abandoned order would waste its certificate.
 	download, err := r.client.DownloadCertificate(ctx, r.account, order.Certificate, acceptedMediaTypes)
 	order.hasFailedDownload = err != nil
 	switch {
@@ -80,6 +82,8 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		fmt.Fprintf(r.Output, "Ordering again: %v\n", err)
 		r.unsaved, r.key, r.earliestRenewal, r.client.Retry = nil, order.loadedKey, time.Time{}, !r.isDaemon
 		return r.obtainCertificate(ctx, saved)
+	case r.isDaemon && r.retriedErr != nil: // The same during this attempt, so the next one orders again.
+		return nil, fmt.Errorf("%s; the previous response was: %w", err.Error(), r.retriedErr)
 	default:
 		r.unsaved = nil
 		return nil, err
@@ -88,6 +92,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	if order.isResumed && leaf != nil {
 		saved.replaces = formatCertificateID(leaf)
 		if isOutdated, err := r.isResumedCertificateOutdated(ctx, leaf, saved.replaces); err != nil {
+			order.hasFailedDownload, order.certificateID = true, saved.replaces
 			return nil, err
 		} else if isOutdated {
 			r.unsaved, r.key = nil, order.loadedKey
@@ -148,11 +153,15 @@ func (r *requester) supersedeDownload(ctx context.Context, saved assessment) err
 	if r.unsaved.resumptionCount++; !r.unsaved.isReorderDue() {
 		return nil
 	}
-	if _, err := r.client.DownloadCertificate(ctx, r.account, r.unsaved.Certificate, acceptedMediaTypes); !isTransient(err) {
-		return nil // The caller repeats the request.
+	_, err := r.client.DownloadCertificate(ctx, r.account, r.unsaved.Certificate, acceptedMediaTypes)
+	if err == nil && r.unsaved.certificateID != "" {
+		_, _, err = r.fetchRenewalInfo(ctx, r.unsaved.certificateID)
+	}
+	if !isTransient(err) {
+		return nil // The caller repeats the requests.
 	}
 	r.earliestRenewal = time.Time{} // isReorderDue bounds these orders.
-	_, err := r.placeFurtherOrder(ctx, saved)
+	_, err = r.placeFurtherOrder(ctx, saved)
 	return err
 }
 

@@ -72,12 +72,15 @@ type requester struct {
 	unsaved *unsavedOrder
 	// lastWindow applies while requests for renewal information fail.
 	lastWindow knownWindow
+	// retriedErr is the last failure that client has retried, since obtainCertificate began a download.
+	retriedErr error
 }
 
 func newRequester(config Config) *requester {
 	r := &requester{Config: config}
 	r.Names = slices.Compact(slices.Sorted(slices.Values(config.Names)))
 	r.client = acmeclient.Client{Transport: config.Transport, OnRetry: func(err error, delay time.Duration) {
+		r.retriedErr = err
 		fmt.Fprintf(config.Output, "Retrying in %v: %v\n", delay, err)
 	}}
 	return r

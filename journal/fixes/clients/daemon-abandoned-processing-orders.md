@@ -15,6 +15,10 @@ At first it still did if the timeout came between the rejection and the next pol
 and exited with 1 once the first CA had retired and the download got 404. The same attempts now place another order if one more download fails. A final rejection of a kept order's download causes one new order at once.
 As in an outage of the log, these orders use the name set's rate limit, and the last one is kept.
 
+A test of that fix (model-labelled) found two remainders. With the sequencer lost, the repeated download worked, but the check of its renewal information did not; that now counts as a failed download.
+Saving the certificate unchecked was rejected, because it may be revoked. And a 404 that follows retries within the first attempt still ended a proxy; it is now left to the next attempt.
+
 **Limit.** The order and a new key are only in memory, so a restart or a run without `--daemon` orders again (`TestKnownIssueEachRunFinalizesAnotherOrderInAnOutage`). Storing them needs a new file with a private key, which was not built.
 
-**Tests.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`, `TestCertificateThatCannotBeDownloadedIsSuperseded`.
+**Tests.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`, `TestCertificateThatCannotBeDownloadedIsSuperseded`, `TestRetirementDuringTheFirstDownloadEndsNoDaemon`,
+`TestResumedCertificateWithoutRenewalInformationIsSuperseded`.
