@@ -65,6 +65,8 @@ type archiver struct {
 	unreadableHead *walarchive.Head
 	isDiagnosing   bool
 	claim          headClaim
+	// hasAbandonedRead means that giveUpHeadRead has reset archiveHealth.failedTicks in this term.
+	hasAbandonedRead bool
 	// rejectedAppend is the last one of this term, or nil.
 	rejectedAppend *walarchive.RejectedAppendError
 	// probeStep is the next step of the store's probe, or nil.

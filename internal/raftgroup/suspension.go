@@ -129,13 +129,19 @@ func (h *archiveHealth) describeLatency(maxLatency time.Duration) string {
 	return fmt.Sprintf("the archive is slow: a call took %v, and max_latency is %v", h.slowLatency.Round(time.Millisecond), maxLatency)
 }
 
+// isListingAfterFailedRead reports whether only reads have failed in this term, and the next listing has not timed out. Two copies
+// would both suspend the archive if that listing counted with the reads.
+func (a *archiver) isListingAfterFailedRead() bool {
+	return a.generation == 0 && a.phase == phaseLocating && a.isCalling && a.callTicks < suspensionTicks && isReadError(a.session.archiveHealth.lastError)
+}
+
 // suspendIfNeeded suspends an archive that fails or is slow. A slow one must first store a head that announces the suspension.
 // That append is conditional, so only one copy of the group suspends, and no other continues from that head; see continueReplay.
 func (a *archiver) suspendIfNeeded() {
 	s := a.session
 	health := &s.archiveHealth
 	// While a head awaits its comparison, it is the group that is slow. That head may be ahead of the log.
-	hasFailed := health.failedTicks >= suspensionTicks && a.phase != phaseConfirming
+	hasFailed := health.failedTicks >= suspensionTicks && a.phase != phaseConfirming && !a.isListingAfterFailedRead()
 	isAnnounced := health.isSlow && a.phase == phaseAppending && a.head.IsSuspended && a.head.Last.Term == s.leaderTerm
 	if a.record.IsActive && (s.config.Archive == nil || (hasFailed || isAnnounced) && a.mayBypassArchive()) &&
 		a.proposeMark(wal.EntrySuspend, wal.GenerationStart{}) {

@@ -131,6 +131,10 @@ func (a *archiver) giveUpHeadRead() {
 	if a.isKnownHead(listed) || a.isReplacedHead(listed) || a.isGenerationOverdue(listed) ||
 		isOverdue && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
 		a.callCount++ // Abandons a read in progress.
+		// The store has listed the head, so the term's first create, which decides between copies, gets the full suspensionTicks.
+		if a.generation == 0 && !a.hasAbandonedRead {
+			a.hasAbandonedRead, health.failedTicks = true, 0
+		}
 		a.phase, a.unreadableHead, a.isCalling, a.waitTicks = phaseLocating, &listed, false, 0
 	}
 }

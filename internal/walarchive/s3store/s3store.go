@@ -66,22 +66,30 @@ func (s *Store) StartProbe() walarchive.ProbeStep {
 		return nil
 	}
 	name := s.group + "/probe/" + rand.Text()
-	deleteObject := func(ctx context.Context) (walarchive.ProbeStep, error) {
-		if err := s.Delete(ctx, name); err != nil {
-			return failProbe(err)
+	var versionID string
+	var deleteObject walarchive.ProbeStep
+	deleteObject = func(ctx context.Context) (walarchive.ProbeStep, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		switch err := s.client.RemoveObject(ctx, s.bucket, s.formatKey(name), minio.RemoveObjectOptions{VersionID: versionID}); {
+		case err == nil:
+			s.isProbed.Store(true)
+			return nil, nil
+		case versionID == "":
+			return failProbe(s.describeError(name, err))
 		}
-		s.isProbed.Store(true)
-		return nil, nil
+		versionID = "" // As in Delete.
+		return deleteObject, nil
 	}
 	repeatCreate := func(ctx context.Context) (walarchive.ProbeStep, error) {
-		err := s.putIfAbsent(ctx, name, []byte("second"))
+		_, err := s.putIfAbsent(ctx, name, []byte("second"))
 		if errors.Is(err, walarchive.ErrExists) {
 			return deleteObject, nil
 		}
 		return failProbe(cmp.Or(s.Delete(ctx, name), err, s.describeError("", errors.New("the service ignores If-None-Match, so it cannot store a WAL archive"))))
 	}
-	return func(ctx context.Context) (walarchive.ProbeStep, error) {
-		if err := s.putIfAbsent(ctx, name, []byte("first")); err != nil {
+	return func(ctx context.Context) (_ walarchive.ProbeStep, err error) {
+		if versionID, err = s.putIfAbsent(ctx, name, []byte("first")); err != nil {
 			return failProbe(err)
 		}
 		return repeatCreate, nil
@@ -103,10 +111,11 @@ func (s *Store) Create(ctx context.Context, expectedIncarnation uint64, name str
 			return err
 		}
 	}
-	return s.putIfAbsent(ctx, name, data)
+	_, err = s.putIfAbsent(ctx, name, data)
+	return err
 }
 
-func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) error {
+func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) (versionID string, err error) {
 	ctx, timer := timeutil.StartTransfer(ctx, requestTimeout)
 	defer timer.Stop()
 	options := minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
@@ -117,9 +126,9 @@ func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) error
 		s.isVersioned.Store(true)
 	}
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
-		return walarchive.ErrExists
+		return "", walarchive.ErrExists
 	}
-	return s.describeError(name, err)
+	return uploaded.VersionID, s.describeError(name, err)
 }
 
 // IsListedWithContent implements walarchive.ContentMatcher. An ETag is the MD5 hash of the content, except with some kinds of

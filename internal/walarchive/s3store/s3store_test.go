@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"heliotrope.example/mtca/internal/testutil"
@@ -80,7 +81,7 @@ func TestListingOmitsStartAfterOnEveryService(t *testing.T) {
 func TestDirectoryObjectHidesNoName(t *testing.T) {
 	store := testutil.Must(New(s3test.StartMinIO(t).Config, "prefix", "group"))
 	testutil.RequireNoError(t, store.Create(t.Context(), incarnation, objectName, []byte("content")))
-	testutil.RequireNoError(t, store.putIfAbsent(t.Context(), "group/log/", nil))
+	testutil.Must(store.putIfAbsent(t.Context(), "group/log/", nil))
 	if names, _, err := store.List(t.Context(), "group/log/", "", 1); err != nil || len(names) != 1 || names[0] != objectName {
 		t.Errorf("List = %q, %v, expected %q", names, err, objectName)
 	}
@@ -98,5 +99,34 @@ func TestListingMatchesOnlyTheStoredContent(t *testing.T) {
 		if matches := store.IsListedWithContent(t.Context(), test.name, []byte(test.content)); matches != test.expected {
 			t.Errorf("IsListedWithContent(%q, %q) = %t, expected %t", test.name, test.content, matches, test.expected)
 		}
+	}
+}
+
+// The bucket has versions, which the access key may not delete.
+func TestEachStepOfAProbeIsOneRequest(t *testing.T) {
+	var requestCount, putCount atomic.Int32
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		w.Header().Set("X-Amz-Version-Id", "version")
+		switch {
+		case request.Method == http.MethodPut && putCount.Add(1) > 1:
+			w.WriteHeader(http.StatusPreconditionFailed)
+		case request.URL.Query().Has("versionId"):
+			w.WriteHeader(http.StatusForbidden)
+		case request.Method == http.MethodDelete:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+	defer service.Close()
+	config := s3archive.Config{Endpoint: service.URL, Region: "us-east-1", Bucket: "archive", AccessKeyID: "test", SecretAccessKey: "test"}
+	store := testutil.Must(New(config, "prefix", "group"))
+	for step := store.StartProbe(); step != nil; {
+		if step = testutil.Must(step(t.Context())); requestCount.Load() != 1 {
+			t.Errorf("a step has made %d requests, expected 1", requestCount.Load())
+		}
+		requestCount.Store(0)
+	}
+	if store.StartProbe() != nil {
+		t.Error("the store needs another probe")
 	}
 }
