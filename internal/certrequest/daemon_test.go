@@ -494,6 +494,32 @@ func TestResumedCertificateWithoutRenewalInformationIsSuperseded(t *testing.T) {
 	}
 }
 
+func TestProcessingOrderSupersedesNoIssuedCertificate(t *testing.T) {
+	var orderCount atomic.Int64
+	var hasRecovered atomic.Bool
+	counter := countFinalizations(&orderCount)
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		switch path := request.URL.Path; {
+		case strings.Contains(path, "certZ") && !hasRecovered.Load(), strings.Contains(path, "my-order") && orderCount.Load() > 1:
+			writer.Header().Set("Retry-After", "3600") // That is beyond the timeout, and so ends the attempt.
+			writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+		case strings.Contains(path, "finalize") && orderCount.Load() > 0:
+			orderCount.Add(1)
+			fmt.Fprint(writer, `{"status": "processing"}`)
+		default:
+			counter(writer, request, next)
+		}
+	})
+	r := newRequester(config)
+	r.isDaemon = true
+	for attempt := 1; attempt <= 3; attempt++ {
+		hasRecovered.Store(attempt == 3)
+		if _, _, err := r.updateCertificate(t.Context()); (err == nil) != (attempt == 3) || orderCount.Load() != int64(min(attempt, 2)) {
+			t.Fatalf("attempt %d has the error %v after %d orders, expected success in attempt 3, after 2 orders", attempt, err, orderCount.Load())
+		}
+	}
+}
+
 func TestKnownIssueEachRunFinalizesAnotherOrderInAnOutage(t *testing.T) {
 	const runCount, all = 3, 100
 	s := startStalledServer(t)

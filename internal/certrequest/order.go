@@ -165,11 +165,14 @@ func (r *requester) supersedeDownload(ctx context.Context, saved assessment) err
 	return err
 }
 
-// placeFurtherOrder replaces r.unsaved only by an order that is processing or valid. Its results are those of supersedeOrder.
+// placeFurtherOrder replaces r.unsaved only by an order that is valid, or processing like itself. Its results are those of supersedeOrder.
 func (r *requester) placeFurtherOrder(ctx context.Context, saved assessment) (isFinished bool, err error) {
 	previous, loadedKey := r.unsaved, r.key
 	r.key = previous.key // The CA may return the same order.
 	err = r.completeOrder(ctx, saved, previous.loadedKey)
+	if previous.Status == acme.StatusValid && r.unsaved.Status != acme.StatusValid {
+		r.unsaved = previous
+	}
 	r.key, r.unsaved.resumptionCount = loadedKey, previous.resumptionCount
 	if r.unsaved != previous || ctx.Err() != nil {
 		return true, err

@@ -17,8 +17,9 @@ As in an outage of the log, these orders use the name set's rate limit, and the 
 
 A test of that fix (model-labelled) found two remainders. With the sequencer lost, the repeated download worked, but the check of its renewal information did not; that now counts as a failed download.
 Saving the certificate unchecked was rejected, because it may be revoked. And a 404 that follows retries within the first attempt still ended a proxy; it is now left to the next attempt.
+It also found a regression: a further order that was only `processing` replaced the issued certificate, whose readers then returned before the mirrors. Only a valid order replaces a valid one now.
 
 **Limit.** The order and a new key are only in memory, so a restart or a run without `--daemon` orders again (`TestKnownIssueEachRunFinalizesAnotherOrderInAnOutage`). Storing them needs a new file with a private key, which was not built.
 
 **Tests.** `TestOrderThatIsProcessingAtTheTimeoutIsResumed`, `TestCertificateThatCannotBeDownloadedIsSuperseded`, `TestRetirementDuringTheFirstDownloadEndsNoDaemon`,
-`TestResumedCertificateWithoutRenewalInformationIsSuperseded`.
+`TestResumedCertificateWithoutRenewalInformationIsSuperseded`, `TestProcessingOrderSupersedesNoIssuedCertificate`.
