@@ -19,6 +19,7 @@ import (
 	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/tuning"
 	"heliotrope.example/mtca/internal/validation"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -197,12 +198,18 @@ func (e *Environment) listFrontendCAs(cluster *config.Cluster, policy *verify.Po
 
 // checkCAIsPrepared is frontend.Config.CheckCA. It ignores unreachable nodes, which mtca status reports.
 func (e *Environment) checkCAIsPrepared(caIndex int) error {
-	id, statuses := e.Live.Current().Cluster.GetCA(caIndex).ID.TrustAnchorID, e.CollectStatuses()
+	return checkStatusesForCA(e.CollectStatuses(), e.Live.Current().Cluster.GetCA(caIndex).ID.TrustAnchorID)
+}
+
+func checkStatusesForCA(statuses []nodeapi.Status, id mtc.TrustAnchorID) error {
 	var problems []error
 	for _, status := range statuses {
 		usesCAs := status.Role == config.RoleFrontend || status.Role == config.RoleShard || status.Role == config.RoleSequencer
 		if usesCAs && status.IsReachable() && !slices.Contains(status.Configuration.ActiveCAs, id) {
 			problems = append(problems, fmt.Errorf("%s has not loaded a cluster file in which CA %v is active", status.Name, id))
+		}
+		if status.Leader && slices.Contains(status.UnreachableCAs, id) {
+			problems = append(problems, fmt.Errorf("%s does not reach the sequencer of CA %v", status.Name, id))
 		}
 	}
 	for _, role := range []config.Role{config.RoleSequencer, config.RoleReader} {
