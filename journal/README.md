@@ -82,6 +82,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [A shard's cost grew with the length of a run](long-running-shards.md)
 - [What a shard's compactions rewrite](base-level.md)
 - [What a shard's memory and background work follow](shard-memory.md)
+- [Shards of different ages on real processes](shard-age.md)
 - [The state of a shard](shard-state.md)
 - [A shard without compaction](shard-storage.md) †
 - [Retiring a shard or a frontend](shard-retirement.md) †

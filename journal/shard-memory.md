@@ -48,7 +48,7 @@ Beyond that, the costs follow the number of files, of which a shard has about 70
 - The scrub read one table in 10 s, which would take 16 days at that size instead of the documented 2 MiB/s. It now shortens that pause so that a pass takes a day, or what that rate allows.
 - The heap's 1 KB for each file is Pebble's metadata and the list of files. Fewer files would need compactions that rewrite every record.
 
-Not measured at these sizes: snapshots, and the catch-up of an empty follower.
+[A later entry](shard-age.md) has snapshots and the catch-up of an empty follower, at smaller sizes.
 
 ## The sequencer's leader
 
