@@ -96,7 +96,7 @@ func (s *Shard) respondWithBlockedEntry(request *shardapi.BlockedEntryRequest, r
 			loggedEnds[submitter.next.Epoch] = max(loggedEnds[submitter.next.Epoch], submitter.next.Sequence)
 		}
 	}
-	queueOrderRead(&s.reads, func(view *state.State, reader writebuffer.Reader) (*shardapi.BlockedEntryReply, error) {
+	queueOperatorRead(&s.reads, func(view *state.State, reader writebuffer.Reader) (*shardapi.BlockedEntryReply, error) {
 		blocklist, _ := profile.NewBlocklist((&shardapi.RuleList{Rules: request.Rules}).ListBlocked()) // As in updateBlocklist, the valid rules apply.
 		return entryBlocklist{blocklist: blocklist}.searchBacklog(reader, view.GetMetadata().Streams, request.Start, loggedEnds)
 	}, reply)

@@ -83,8 +83,7 @@ func (r *readScheduler) respondWithOrigins(request *shardapi.OriginsRequest, rep
 		reply(nil, fmt.Errorf("%w: expected ascending serial numbers that span at most %d", rpc.ErrRejected, shardapi.MaxOriginSpan))
 		return nil
 	}
-	// A rejection would end an operator's search, which has only one request in progress.
-	queueSnapshotRead(r, &r.orderReads, 0, func(view *state.State, reader writebuffer.Reader) (*shardapi.OriginList, error) {
+	queueOperatorRead(r, func(view *state.State, reader writebuffer.Reader) (*shardapi.OriginList, error) {
 		return view.Streams.ListOrigins(reader, request.CAIndex, serials)
 	}, reply)
 	return nil

@@ -220,3 +220,8 @@ func queueOrderRead[Reply any](r *readScheduler, read func(*state.State, writebu
 	}
 	queueSnapshotRead(r, &r.orderReads, r.loop.Monotonic()+maxReadWait, read, reply)
 }
+
+// queueOperatorRead is queueOrderRead without a rejection, which would end an operator's search. That has only one request in progress.
+func queueOperatorRead[Reply any](r *readScheduler, read func(*state.State, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
+	queueSnapshotRead(r, &r.orderReads, 0, read, reply)
+}

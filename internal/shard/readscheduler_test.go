@@ -108,7 +108,7 @@ func TestReadsOfOlderOrdersKeepTheirThroughputInAnOverload(t *testing.T) {
 		loop := &slowLoop{Loop: f.shard.loop, loopDelay: 20 * time.Millisecond}
 		reads := &f.shard.reads
 		reads.loop = loop
-		var readCount, lateCount, originCount int
+		var readCount, lateCount, searchCount int
 		for i := range rate * seconds {
 			deadline := loop.Monotonic() + callTimeout
 			reads.setCallDeadline(deadline)
@@ -125,20 +125,22 @@ func TestReadsOfOlderOrdersKeepTheirThroughputInAnOverload(t *testing.T) {
 					t.Fatalf("a read failed with %v, expected an overload", err)
 				}
 			})
-			if i%rate == 0 { // An operator's search for the certificates of an incident.
-				_ = reads.respondWithOrigins(&shardapi.OriginsRequest{Serials: []mtc.Serial{1}}, func(_ *shardapi.OriginList, err error) {
+			if i%rate == 0 { // An operator's searches for the certificates of an incident, and for blocked entries.
+				countSearch := func(err error) {
 					if err == nil && loop.Monotonic() <= deadline {
-						originCount++
+						searchCount++
 					}
-				})
+				}
+				_ = reads.respondWithOrigins(&shardapi.OriginsRequest{Serials: []mtc.Serial{1}}, func(_ *shardapi.OriginList, err error) { countSearch(err) })
+				_ = f.shard.respondWithBlockedEntry(&shardapi.BlockedEntryRequest{}, func(_ *shardapi.BlockedEntryReply, err error) { countSearch(err) })
 			}
 			reads.setCallDeadline(0)
 			f.environment.Run(time.Second / time.Duration(rate))
 		}
 		f.environment.Run(time.Minute)
-		if expected := capacity * seconds * 85 / 100; readCount < expected || lateCount > 0 || originCount != seconds {
+		if expected := capacity * seconds * 85 / 100; readCount < expected || lateCount > 0 || searchCount != 2*seconds {
 			t.Errorf("at %d/s, %d reads succeeded, %d replies were late and %d searches succeeded, expected at least %d, 0 and %d",
-				rate, readCount, lateCount, originCount, expected, seconds)
+				rate, readCount, lateCount, searchCount, expected, 2*seconds)
 		}
 	}
 }

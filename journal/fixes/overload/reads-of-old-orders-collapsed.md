@@ -16,7 +16,8 @@ The other shard's reads never failed. That the storm had this cause is likely, b
 **Cause.** The queue of these reads had a limit of 16,384, and dropped a read only at its call's timeout of 3 s. Once the wait reached that, each read started just before its timeout, and its reply, which waits for the
 rest of its batch, came too late. The frontend then sent it again. [New orders had the same bug](../../shard-overload.md), and only their queue had got the fix.
 
-**Fix.** A read that has not started after 1.5 s is rejected as an overload, which the frontend does not repeat. An operator's search for the certificates of an incident is exempt: one rejection would end it.
+**Fix.** A read that has not started after 1.5 s is rejected as an overload, which the frontend does not repeat. An operator's searches are exempt: one rejection would end them.
+My first version exempted only that of an incident, and an independent test (model-labelled) saw 3 of 10 calls of `mtca admin block` fail in their search of the backlog.
 
 **Cost.** A stall of the disk for 1.5 to 3 s now rejects the reads that are queued behind the 16 running batches. Those used to succeed late.
 
