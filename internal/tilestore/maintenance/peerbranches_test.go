@@ -2,9 +2,13 @@ package maintenance
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
+	"heliotrope.example/mtca/internal/api/mirrorapi"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
@@ -32,5 +36,39 @@ func TestOnlyAProvenBranchOfAPeerIsAConflict(t *testing.T) {
 		if err := CheckPeerBranches(t.Context(), log); (err != nil) != test.isConflict || err != nil && !errors.Is(err, tilestore.ErrConflict) {
 			t.Errorf("%s: error %v, expected a conflict: %t", name, err, test.isConflict)
 		}
+	}
+}
+
+// checkRestartedPeer compares 600 entries with a peer that serves only its pending checkpoint.
+func checkRestartedPeer(t *testing.T, size, forkIndex int) error {
+	entries, signer := storetest.NewEntries(t, 1000), newSigner(t)
+	branch := storetest.Create(t, tilestore.Options{}, slices.Delete(slices.Clone(entries), forkIndex, forkIndex+1)[:size])
+	checkpoint := mtc.Checkpoint{Origin: testOrigin, Size: branch.Size(), Root: testutil.Must(branch.Root(branch.Size()))}
+	signed := mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []mtc.NoteSignature{testutil.Must(signer.SignCheckpoint(checkpoint, 1))}}
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != mirrorapi.PathPendingCheckpoint {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = w.Write(signed.Marshal())
+	}))
+	defer peer.Close()
+	return CheckPeerBranches(t.Context(), Log{
+		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{}, entries[:600]), PublishedSize: 600, PeerURLs: []string{peer.URL},
+	})
+}
+
+func TestPendingCheckpointOfARestartedPeerShowsItsBranch(t *testing.T) {
+	if err := checkRestartedPeer(t, 600, 10); !errors.Is(err, tilestore.ErrConflict) {
+		t.Errorf("another branch gives the error %v, expected a conflict", err)
+	}
+	if err := checkRestartedPeer(t, 300, 300); err != nil {
+		t.Errorf("a prefix gives the error %v", err)
+	}
+}
+
+func TestKnownIssueOverrideMissesTheLargerBranchOfARestartedPeer(t *testing.T) {
+	if err := checkRestartedPeer(t, 900, 10); err != nil {
+		t.Errorf("the error is %v, expected the recorded success", err)
 	}
 }

@@ -6,8 +6,12 @@
 
 **Fix.** The command first reads each peer's checkpoint, and compares the roots of the smaller of the two sizes. A larger peer's tiles are authenticated by its checkpoint.
 
+**A second case,** from an independent test of that fix (model-labelled): peers that have restarted too respond with 503, because of the same conflict. The command now reads their pending checkpoints.
+
+**What remains.** Such a peer serves no tiles, so a larger branch cannot be told from an extension. Refusing then would also block the override for a mirror that merely lags.
+
 **Rejected.** Refusing while a peer does not respond: the command exists for logs whose other copies may be gone too.
 
 **Cost.** Up to 10 s for each log.
 
-**Test.** `TestOnlyAProvenBranchOfAPeerIsAConflict`. The finder's two cases are now refused on real processes.
+**Tests.** `TestOnlyAProvenBranchOfAPeerIsAConflict`, `TestPendingCheckpointOfARestartedPeerShowsItsBranch` and `TestKnownIssueOverrideMissesTheLargerBranchOfARestartedPeer`. The finder's two cases are now refused on real processes.
