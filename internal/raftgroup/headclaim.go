@@ -40,7 +40,11 @@ func (a *archiver) replaceUnknownHead() {
 func (a *archiver) claimHead(attempt uint32) {
 	s, head, listed, startTicks := a.session, a.head, a.listedHead, a.ageTicks
 	call := func(ctx context.Context) error {
-		if err := a.archive.ClaimHead(ctx, head, attempt); err != nil {
+		err := a.archive.ClaimHead(ctx, head, attempt)
+		if errors.Is(err, walarchive.ErrExists) { // All claims that exist now expire during one wait.
+			attempt = max(attempt, a.archive.FindLastClaim(ctx, head))
+		}
+		if err != nil {
 			return err
 		}
 		return a.archive.CheckHead(ctx, listed) // A copy may have replaced the head since the listing, and pruned its own claim.

@@ -105,6 +105,11 @@ func (a *archiver) fenceUnlessOwn(listed walarchive.Head) {
 	case a.isUnprovenHead(listed):
 		fence.isFenced = true
 	case listed.Generation == a.record.Generation:
+		// A copy may have suspended the archive during its check too, so this history passes its own only after a read or a claim.
+		isReplaceable := listed.Generation != 0 && !a.hasOtherKey() && !errors.Is(s.archiveHealth.lastError, walarchive.ErrForeign)
+		if isReplaceable && a.isCheckingDuringSuspension() && !a.isKnownHead(listed) {
+			fence.waitTicks = comparisonTicks
+		}
 	case !a.record.IsActive && errors.Is(s.archiveHealth.lastError, walarchive.ErrForeign):
 	case listed.Generation > a.record.Generation && own.Generation != 0 && listed.Incarnation == own.Incarnation:
 		fence.isFenced = true // The store is the same, so a copy may have started that generation.

@@ -557,15 +557,30 @@ func TestClaimOfAReplacedHeadIsRejected(t *testing.T) {
 
 // A claim expires while its history is unchecked, so both copies have had one after 15 s.
 func TestOnlyOneCopyServesAfterALongCheck(t *testing.T) {
-	for _, checkDuration := range []time.Duration{12 * time.Second, 18 * time.Second, 25 * time.Second, 40 * time.Second} {
-		t.Run(checkDuration.String(), func(t *testing.T) {
+	for _, test := range []struct {
+		checkDuration, readLatency time.Duration
+		restartsLeaders            bool
+	}{
+		{12 * time.Second, 0, false}, {18 * time.Second, 0, false}, {25 * time.Second, 0, false}, {40 * time.Second, 0, false},
+		{40 * time.Second, 0, true}, {40 * time.Second, archiveCallTimeout, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			m := startArchiveModel(t, 1)
 			m.failReads("/")
 			m.failNextAppend()
 			m.witnessCount, m.archive.Latency = math.MaxInt, 100*time.Millisecond
 			m.clone.restoreDisks(m.cloneDisks()...)
 			m.restoreDisks(m.cloneDisks()...)
-			m.Run(checkDuration)
+			m.Run(test.checkDuration)
+			if test.restartsLeaders {
+				m.archive.UnreadableLatency = test.readLatency
+				for _, member := range slices.Concat(m.members, m.clone.members) {
+					if member.replica.session.archiver != nil {
+						member.restartWithDisk(member.Disk.Clone())
+					}
+				}
+				m.Run(3 * time.Second)
+			}
 			m.witnessCount = 0
 			for _, member := range slices.Concat(m.members, m.clone.members) {
 				if s := member.replica.session; s.archiver != nil {
@@ -576,7 +591,7 @@ func TestOnlyOneCopyServesAfterALongCheck(t *testing.T) {
 				m.Run(10 * time.Millisecond)
 				m.sendRequests()
 			}
-			if m.runRequests(20 * time.Second); m.acknowledgedCount == 0 {
+			if m.runRequests(20*time.Second + test.readLatency); m.acknowledgedCount == 0 {
 				t.Error("neither side has acknowledged a command")
 			}
 		})
@@ -600,7 +615,9 @@ func TestClaimOfAFailedLeaderExpires(t *testing.T) {
 	leader := g.failNextAppend()
 	leader.Start()
 	archive := leader.replica.config.Archive
-	testutil.RequireNoError(t, archive.ClaimHead(t.Context(), testutil.Must(archive.ListHead(t.Context())), 0))
+	for attempt := range uint32(3) {
+		testutil.RequireNoError(t, archive.ClaimHead(t.Context(), testutil.Must(archive.ListHead(t.Context())), attempt))
+	}
 	g.waitUntil(20*time.Second, "the group serves", func() bool { return g.findLeader() != nil })
 	g.endReadFaults()
 	g.commit(1)

@@ -96,3 +96,8 @@ func (a *archiver) deferGeneration(cause string) {
 		a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
 	}
 }
+
+// isCheckingDuringSuspension reports whether the history is unchecked, and this term has appended nothing to its suspended archive.
+func (a *archiver) isCheckingDuringSuspension() bool {
+	return a.generation == 0 && !a.record.IsActive && a.session.isHistoryUnchecked()
+}

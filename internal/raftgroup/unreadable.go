@@ -127,7 +127,8 @@ func (a *archiver) giveUpHeadRead() {
 	if !isReadFailing || a.unreadableHead != nil || a.hasOtherKey() {
 		return
 	}
-	isOverdue := a.record.IsActive && health.failedTicks >= headReadTicks || a.readFailures.isUnreadable(health.lastError)
+	isAwaited := a.record.IsActive || a.isCheckingDuringSuspension() && isReadError(health.lastError) // See fenceUnlessOwn.
+	isOverdue := isAwaited && health.failedTicks >= headReadTicks || a.readFailures.isUnreadable(health.lastError)
 	if a.isKnownHead(listed) || a.isReplacedHead(listed) || a.isGenerationOverdue(listed) ||
 		isOverdue && listed.Generation == a.record.Generation && !a.isUnprovenHead(listed) {
 		a.callCount++ // Abandons a read in progress.

@@ -30,10 +30,17 @@ A review (model-labelled) found both, and each forked in the simulation.
 | The winner's first snapshot prunes its claim. A slow copy, which had listed the old head, could then create it again. | A listing follows the claim, and must still show that head. | `TestClaimOfAReplacedHeadIsRejected` |
 | A claim expires while a history is unchecked, so after 15 s both copies had won one and suspended the archive. Both served between the check and their next claims. | After the check, such a leader releases nothing until it has examined the head again. That takes a listing and a commit, or 15 s if the store fails just then. | `TestOnlyOneCopyServesAfterALongCheck` |
 
+An independent test of these fixes (model-labelled) then found two more on real processes, with leaders that restart during a long check.
+
+| Gap | Fix | Test |
+|---|---|---|
+| The successors began in a suspension, so they passed the check and served for seconds before they gave the head up. Shards lost 86 and 106 accounts. | An unchecked leader that lists an unknown head releases nothing until it has read or claimed it. It gives a failing read up after 1.5 s, and a hanging one after 10 s. A restart during a suspension waits that long. | `TestOnlyOneCopyServesAfterALongCheck` |
+| Each leader of one group left a claim, and the next waited 15 s for each. | After a rejection it lists the claims, and waits once for all. | `TestClaimOfAFailedLeaderExpires` |
+
 ## What remains
 These follow from reading, and have no test.
 
 - A claim that fails or takes over 1.8 s decides nothing, and the leader proceeds as in any outage. The loser also proceeds if the winner stores no object for 15 s.
 - A copy that can read the head, or knows it, appends without a claim. It can acknowledge between the other's listing and the other's first object.
-- If a copy has suspended the archive during its check, and then changes its leader or fails a listing, it can serve before its next claim.
+- A copy that has suspended the archive during its check can serve before its next claim if the check ends during a leader change or a failed listing.
 - Generations with another cause, such as an emptied store, start without a claim.
