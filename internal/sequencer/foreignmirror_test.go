@@ -251,6 +251,50 @@ func TestMirrorThatSlowlyWithdrawsChangingClaimsDoesNotStopIssuance(t *testing.T
 	shard.Issue(1)
 }
 
+// alternatingTransport claims a larger size in each response to add-checkpoint, unless claimedSize is 0. It withdraws a claim once
+// that of another mirror is under examination.
+type alternatingTransport struct {
+	mirrorclient.Transport
+	claimedSize, withdrawalCount *atomic.Uint64
+	pendingWithdrawal            *atomic.Pointer[func(*mirrorclient.Response, error)]
+}
+
+func (a alternatingTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	switch {
+	case a.claimedSize.Load() == 0:
+		a.Transport.Send(request, done)
+	case request.Path == mirrorapi.PathAddCheckpoint:
+		done(&mirrorclient.Response{StatusCode: http.StatusConflict, Body: mirrorapi.MarshalSize(a.claimedSize.Add(1))}, nil)
+	case strings.HasSuffix(request.Path, mirrorapi.PathPendingCheckpoint):
+		if withdraw := a.pendingWithdrawal.Swap(&done); withdraw != nil {
+			a.withdrawalCount.Add(1)
+			(*withdraw)(&mirrorclient.Response{StatusCode: http.StatusNoContent}, nil)
+		}
+	default:
+		done(&mirrorclient.Response{StatusCode: http.StatusServiceUnavailable}, nil)
+	}
+}
+
+func TestKnownIssueTwoMirrorsThatWithdrawClaimsStopIssuance(t *testing.T) {
+	var claimedSize, withdrawalCount atomic.Uint64
+	var pendingWithdrawal atomic.Pointer[func(*mirrorclient.Response, error)]
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		for i := 3; i < 5; i++ {
+			config.Mirrors[i].Transport = alternatingTransport{config.Mirrors[i].Transport, &claimedSize, &withdrawalCount, &pendingWithdrawal}
+		}
+	}})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	claimedSize.Store(1000)
+	cluster.WaitUntil("both mirrors have claimed a size", func() bool { return withdrawalCount.Load() > 0 })
+	shard.Submit(shard.Finalize(1))
+	expectedCount := withdrawalCount.Load() + 8
+	cluster.WaitUntil("more claims are withdrawn", func() bool { return withdrawalCount.Load() >= expectedCount })
+	if status := cluster.WaitForLeader().Status(); status.Size != 2 || status.SealedSize != 1 || status.Halted {
+		t.Errorf("the status is %+v, expected the recorded one: size 2, sealed size 1 and no halt", status)
+	}
+}
+
 // startClusterWithFalseClaim halts the sequencer through the first mirror, which responds with statusCode and size 9 to every add-checkpoint.
 func startClusterWithFalseClaim(t *testing.T) (c *foreignCluster, statusCode *atomic.Int32) {
 	c = startForeignCluster(t, mirrortest.Tessera)
