@@ -43,7 +43,7 @@ func CheckPeerBranches(ctx context.Context, log Log) error {
 
 func (m *logMaintainer) compareWithPeer(ctx context.Context, url string) error {
 	peer, err := m.openSource(ctx, url, 1)
-	if errors.Is(err, logclient.ErrUnavailable) {
+	if err != nil {
 		peer, err = m.openPendingSource(ctx, url)
 	}
 	if err != nil || m.PublishedSize == 0 {

@@ -47,6 +47,7 @@ func checkRestartedPeer(t *testing.T, size, forkIndex int) error {
 	signed := mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []mtc.NoteSignature{testutil.Must(signer.SignCheckpoint(checkpoint, 1))}}
 	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != mirrorapi.PathPendingCheckpoint {
+			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -64,11 +65,5 @@ func TestPendingCheckpointOfARestartedPeerShowsItsBranch(t *testing.T) {
 	}
 	if err := checkRestartedPeer(t, 300, 300); err != nil {
 		t.Errorf("a prefix gives the error %v", err)
-	}
-}
-
-func TestKnownIssueOverrideMissesTheLargerBranchOfARestartedPeer(t *testing.T) {
-	if err := checkRestartedPeer(t, 900, 10); err != nil {
-		t.Errorf("the error is %v, expected the recorded success", err)
 	}
 }

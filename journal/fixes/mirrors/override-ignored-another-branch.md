@@ -8,10 +8,11 @@
 
 **A second case,** from an independent test of that fix (model-labelled): peers that have restarted too respond with 503, because of the same conflict. The command now reads their pending checkpoints.
 
-**What remains.** Such a peer serves no tiles, so a larger branch cannot be told from an extension. Refusing then would also block the override for a mirror that merely lags.
+**Failed attempt.** That fallback first required `logclient.ErrUnavailable`, and did nothing on real mirrors: their 503 has `Retry-After`, which hid that error, and the test's mock had none.
+I had also assumed that such a peer serves no tiles, and listed its larger branch as a known issue. It does serve them.
 
 **Rejected.** Refusing while a peer does not respond: the command exists for logs whose other copies may be gone too.
 
 **Cost.** Up to 10 s for each log.
 
-**Tests.** `TestOnlyAProvenBranchOfAPeerIsAConflict`, `TestPendingCheckpointOfARestartedPeerShowsItsBranch` and `TestKnownIssueOverrideMissesTheLargerBranchOfARestartedPeer`. The finder's two cases are now refused on real processes.
+**Tests.** `TestOnlyAProvenBranchOfAPeerIsAConflict` and `TestPendingCheckpointOfARestartedPeerShowsItsBranch`. The finder's two cases are now refused on real processes.
