@@ -124,6 +124,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 
 - [Admission control](admission-control.md)
 - [A window of new orders for each shard](shard-window.md)
+- [Each bottleneck at two and five times its capacity](bottlenecks-under-overload.md)
 - [Back pressure from a slow log](log-backpressure.md)
 - [What the work on the storm gained on one machine, and what stands in the way](cost-after-the-storm-work.md)
 - [Overload that outlasts its cause](sustained-overload.md)
