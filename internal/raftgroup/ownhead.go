@@ -98,7 +98,7 @@ func (a *archiver) fenceUnlessOwn(listed walarchive.Head) {
 	fence, own := &s.writerFence, &s.hardState.OwnHead
 	// If the name is that of the leader's next append, the store has rejected the first attempt.
 	isOvertaken := a.isForeignName(listed) || fence.isFenced && listed.FirstIndex >= a.firstIndex && listed.FirstIndex == a.nextIndex
-	if isOvertaken && listed.Generation == a.record.Generation && own.Generation == listed.Generation {
+	if isOvertaken && !a.isKnownHead(listed) && listed.Generation == a.record.Generation && own.Generation == listed.Generation {
 		own.IsOvertaken = true
 	}
 	switch {

@@ -659,6 +659,18 @@ func TestLeaderRecognizesItsRepeatedAppendInAReadOutage(t *testing.T) {
 	}
 }
 
+func TestSuccessorServesAfterARecognizedAppend(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.failReads("/")
+	g.repeatNextAppend()
+	leader, objectCount := g.findLeader(), len(g.listObjectNames("/log/"))
+	g.archive.WriteLatency = 50 * time.Millisecond
+	g.propose(leader, "retried")
+	g.waitUntil(5*time.Second, "the next append arrives", func() bool { return len(g.listObjectNames("/log/")) == objectCount+2 })
+	leader.Kill()
+	g.commit(1)
+}
+
 func TestLeaderDoesNotTakeTheAppendOfACopyForItsOwn(t *testing.T) {
 	g := startGroupOvertakenBy(t, "first")
 	g.failReads("/")

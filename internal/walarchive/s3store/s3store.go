@@ -89,7 +89,8 @@ func (s *Store) StartProbe() walarchive.ProbeStep {
 		return failProbe(cmp.Or(s.Delete(ctx, name), err, s.describeError("", errors.New("the service ignores If-None-Match, so it cannot store a WAL archive"))))
 	}
 	return func(ctx context.Context) (_ walarchive.ProbeStep, err error) {
-		if versionID, err = s.putIfAbsent(ctx, name, []byte("first")); err != nil {
+		// The name is random, so ErrExists means that the client has repeated a request whose response was lost.
+		if versionID, err = s.putIfAbsent(ctx, name, []byte("first")); err != nil && !errors.Is(err, walarchive.ErrExists) {
 			return failProbe(err)
 		}
 		return repeatCreate, nil

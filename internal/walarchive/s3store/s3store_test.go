@@ -130,3 +130,17 @@ func TestEachStepOfAProbeIsOneRequest(t *testing.T) {
 		t.Error("the store needs another probe")
 	}
 }
+
+// The service has stored an attempt of the first PUT whose response was lost.
+func TestProbeSucceedsAfterARepeatedRequest(t *testing.T) {
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusNoContent)
+		} else if strings.Contains(request.URL.Path, "/probe/") {
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+	}))
+	defer service.Close()
+	config := s3archive.Config{Endpoint: service.URL, Region: "us-east-1", Bucket: "archive", AccessKeyID: "test", SecretAccessKey: "test"}
+	testutil.RequireNoError(t, testutil.Must(New(config, "prefix", "group")).Create(t.Context(), incarnation, objectName, []byte("content")))
+}

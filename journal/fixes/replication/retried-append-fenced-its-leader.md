@@ -15,6 +15,9 @@ It continues as from any known head, with a repair. Without a match it waits as 
 - Comparing the ETag inside the store's `Create`, which was built first and is shorter. Its test of a failing listing took 10 s, which showed the flaw: the 412 reached the leader only after the listing, and a call of 1.8 s starts a suspension.
   A copy's append would then no longer have fenced this leader.
 
+An independent test of the fix (model-labelled) found that the listing after the proof set `IsOvertaken` again, so a successor waited if the leader died during its next append. A known head no longer sets it
+(`TestSuccessorServesAfterARecognizedAppend`). It also found that a repeated first PUT failed the bucket's probe, so that a copy went on without its claim. That 412 now counts as success (`TestProbeSucceedsAfterARepeatedRequest`).
+
 **Cost.** One listing after each failed read of such an object, and up to 16 MiB of memory. If the read hangs, the group first waits 10 s for it.
 
 **Open.** With SSE-KMS or SSE-C an ETag is no hash of the content, and a successor does not have the bytes. The group then serves again once it can read the object, or after `recover`. It loses nothing.
