@@ -34,6 +34,8 @@ type retryError struct {
 	delay  time.Duration
 }
 
+func (e *retryError) Unwrap() error { return e.error }
+
 // wrapRetryError returns err, which describes response, with the delay that response asks for.
 func wrapRetryError(err error, response *http.Response) error {
 	delay := parseRetryAfter(response.Header)

@@ -78,3 +78,14 @@ func TestEndlessRejectionsFailAndRecover(t *testing.T) {
 		}
 	})
 }
+
+func TestStatus503WithRetryAfterIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &scriptedServer{statuses: []int{http.StatusServiceUnavailable}, retryAfter: "1"}
+		client := server.newClient(t)
+		client.HasReplicas = true
+		if _, err := client.fetchFromReplicas(t.Context(), "checkpoint", 1, nil); !errors.Is(err, ErrUnavailable) || len(server.requestTimes) != 1 {
+			t.Errorf("the error is %v after %d requests, expected ErrUnavailable after 1", err, len(server.requestTimes))
+		}
+	})
+}

@@ -70,7 +70,8 @@ func (c *Client) fetchFromReplicas(ctx context.Context, path string, sizeLimit i
 func tryReplicas[T any](ctx context.Context, c *Client, fetch func() (T, error), isBehind func(T) bool) (T, error) {
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		value, err := fetch()
-		mayLag := err == nil && isBehind(value) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned)
+		_, hasDelay := errors.AsType[*retryError](err) // Each attempt would wait for it.
+		mayLag := err == nil && isBehind(value) || errors.Is(err, ErrUnavailable) && !hasDelay || errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned)
 		if !c.HasReplicas || !mayLag || attempt == maxTileAttempts || time.Since(startTime) > tileRetryTimeout || timeutil.Sleep(ctx, tileRetryDelay) != nil {
 			return value, err
 		}
