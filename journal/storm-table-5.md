@@ -94,13 +94,16 @@ Seconds, of the issued orders. Most of the slowest 1% are those of the cut.
 ## Overload
 Generators for 1.5 times the whole cluster would have needed 360 more cores. So 10 of the frontends took the load, with the storm mix but 99.9% new names, because the population was used up. Each rate ran once.
 
-| Offered orders/s | Seconds | Delivered/s | Of the capacity | |
-|---|---|---|---|---|
-| 16,000 | 40 | about 15,600 | 100% | No rejection. This is a lower bound of the capacity. |
-| 20,000 | 40 | about 14,900 | 95% | The frontends were 4% idle. |
-| 25,000 | 120 | 13,247 | **84.8%** | 87% in the first minute, and **78%** in the second |
+| Offered orders/s | Seconds | Delivered/s | |
+|---|---|---|---|
+| 20,000 | 40 | about 14,900 | A quarter was rejected, and the frontends were 4% idle. From the generators' own summaries. |
+| 25,000 | 120 | **13,247** | 13,600 in the first minute, and 12,200 in the second |
 
-The first two figures come from the generators' own summaries; the first from 23 of them. **The target of 85% is missed,** and by more if the capacity is higher. Only new orders were rejected, and 4 orders timed out.
+**The capacity was not measured.** A run at 16,000/s between those two had no rejection, and I first took it for the capacity. But only 26 of the 48 generators had reported it, and the number of leaves
+confirms that it offered about 8,700/s. Probably the others missed its start time.
+
+The storm's cost of 2.5 ms gives about 18,000/s for these 10 frontends, with a tenth withheld. Against that estimate, 1.4 times the capacity delivered **74%**. Even against the 14,900/s that they did deliver, the second minute
+had only 82%. **So the target of 85% is missed.** Only new orders were rejected, and 4 orders timed out.
 A certificate cost the frontends 2.9 ms instead of 2.5: each came with 13.2 requests instead of 9.7, and 0.83 connections instead of 0.47. Their hosts withheld 14% instead of 6%, which I did not separate from the overload.
 
 ## What stands in the way
