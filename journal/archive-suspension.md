@@ -41,3 +41,5 @@ One order a second, on a busy machine. All 20 orders of each run finished within
 | 0.1 s | 1.0 s | complete |
 | 0.3 s | 2.9 s | suspended after about half of the run |
 | 0.5, 1 and 2.5 s | 0.1 s | suspended |
+
+With 100 orders at intervals of 0.3 s, from 4 s after each slowdown, all finished within 10 s too. `mtca status` named the slow archive from 0.3 s on.

@@ -37,6 +37,8 @@ An independent test of these fixes (model-labelled) then found two more on real 
 | The successors began in a suspension, so they passed the check and served for seconds before they gave the head up. Shards lost 86 and 106 accounts. | An unchecked leader that lists an unknown head releases nothing until it has read or claimed it. It gives a failing read up after 1.5 s, and a hanging one after 10 s. A restart during a suspension waits that long. | `TestOnlyOneCopyServesAfterALongCheck` |
 | Each leader of one group left a claim, and the next waited 15 s for each. | After a rejection it lists the claims, and waits once for all. | `TestClaimOfAFailedLeaderExpires` |
 
+On real processes, a shard that restarted during a suspension then served after 8.9 s with failing reads and 17.4 s with hanging ones, instead of 7.5 s. After two restarts of a leader during a check, the longest wait was 17.5 s instead of 31 s.
+
 ## What remains
 These follow from reading, and have no test.
 
