@@ -508,6 +508,15 @@ func TestOnlyOneCopyReplacesAnUnknownHead(t *testing.T) {
 	}
 }
 
+// Both suspend the archive before it has rejected the append of one.
+func TestKnownIssueCopiesBothServeBesideAnArchiveWithSlowWrites(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.WriteLatency = 2 * time.Second
+	if count := g.countServingCopies(false); count != 2 {
+		t.Errorf("%d groups have applied a command, expected the recorded 2", count)
+	}
+}
+
 // countServingCopies starts the group and a copy of its disks together. Appends fail until 5 s after the first of them serves.
 func (g *testGroup) countServingCopies(restartsWinner bool) int {
 	copies := addTestGroup(g.t, g.Environment, "clone-", len(g.members))

@@ -67,3 +67,10 @@ func TestPendingCheckpointOfARestartedPeerShowsItsBranch(t *testing.T) {
 		t.Errorf("a prefix gives the error %v", err)
 	}
 }
+
+// Such a peer has accepted the checkpoint, but has not received its entries.
+func TestKnownIssueOverrideMissesALargerPendingBranchWithoutTiles(t *testing.T) {
+	if err := checkRestartedPeer(t, 900, 10); err != nil {
+		t.Errorf("the error is %v, expected the recorded success", err)
+	}
+}

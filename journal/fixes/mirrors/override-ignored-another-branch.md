@@ -11,6 +11,9 @@
 **Failed attempt.** That fallback first required `logclient.ErrUnavailable`, and did nothing on real mirrors: their 503 has `Retry-After`, which hid that error, and the test's mock had none.
 I had also assumed that such a peer serves no tiles, and listed its larger branch as a known issue. It does serve them.
 
+**What remains.** A restarted peer whose pending checkpoint is larger, and has no entries yet, serves no tiles for it. That test showed it on real processes. Its stored checkpoint would show the branch; that was not tried
+(`TestKnownIssueOverrideMissesALargerPendingBranchWithoutTiles`).
+
 **Rejected.** Refusing while a peer does not respond: the command exists for logs whose other copies may be gone too.
 
 **Cost.** Up to 10 s for each log.

@@ -40,7 +40,8 @@ An independent test of these fixes (model-labelled) then found two more on real 
 On real processes, a shard that restarted during a suspension then served after 8.9 s with failing reads and 17.4 s with hanging ones, instead of 7.5 s. After two restarts of a leader during a check, the longest wait was 17.5 s instead of 31 s.
 
 ## What remains
-These follow from reading, and have no test.
+These follow from reading, and have no test. In the model, writes of 2 to 9 s gave no fork beside an unknown head. They did beside a known one, which needs no claim, because both copies
+suspend the archive (`TestKnownIssueCopiesBothServeBesideAnArchiveWithSlowWrites`).
 
 - A claim that fails or takes over 1.8 s decides nothing, and the leader proceeds as in any outage. The loser also proceeds if the winner stores no object for 15 s.
 - A copy that can read the head, or knows it, appends without a claim. It can acknowledge between the other's listing and the other's first object.
