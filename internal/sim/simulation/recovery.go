@@ -115,10 +115,15 @@ func (r *recovery) recoverFromLoss(g *group) {
 
 	isUnchecked := g == r.sequencers && r.isHalted() || r.awaitsHaltedSequencer(g)
 	r.injectFaults(func() { r.returnDisks(g, earlierDisks) })
+	hasCaughtUp := func() bool { return g.isReady() && r.isSequencerResponding() }
+	hasGivenWay := func() bool { return isUnchecked && g.reportsLostData() }
 	if isUnchecked {
-		r.recoverFromReturnedDisk(g)
+		r.runUntil(operatorInterval, hasGivenWay) // The group may still look ready.
 	}
-	r.waitForGroup(g, "has caught up", func() bool { return g.isReady() && r.isSequencerResponding() })
+	if r.waitForGroup(g, "has caught up", func() bool { return hasGivenWay() || hasCaughtUp() }); hasGivenWay() {
+		r.recoverFromReturnedDisk(g)
+		r.waitForGroup(g, "has caught up", hasCaughtUp)
+	}
 	if !r.isHalted() {
 		for _, o := range r.orders {
 			r.rereadOrder(o)
@@ -126,14 +131,12 @@ func (r *recovery) recoverFromLoss(g *group) {
 	}
 }
 
+func (g *group) reportsLostData() bool {
+	return slices.ContainsFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, "have lost their data") })
+}
+
 // recoverFromReturnedDisk follows the advice of a group that has failed its check, and has given way to a disk with more data.
 func (r *recovery) recoverFromReturnedDisk(g *group) {
-	hasAdvice := func() bool {
-		return slices.ContainsFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, "have lost their data") })
-	}
-	if !r.runUntil(operatorInterval, hasAdvice) {
-		return
-	}
 	r.logger.Info("the group has given way to a returned disk", "group", g.name)
 	stableCount := 0
 	g.isRecovering, r.eventCount = true, 0

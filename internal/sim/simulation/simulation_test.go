@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"runtime/debug"
+	"strings"
 	"testing"
 )
 
@@ -54,6 +55,23 @@ func TestReadFaultSeeds(t *testing.T) {
 // In this seed the sequencer and its archive lose a certification, and a disk that has stored its batch record returns.
 func TestReturningDiskGivesUpALostBatchRecord(t *testing.T) {
 	checkSeeds(t, 2_800_000_928, 1, "a disk from before the loss returns")
+}
+
+// In this seed a full disk delays the advice of a halted sequencer that has given way.
+func TestOperatorFollowsLateAdvice(t *testing.T) {
+	checkSeeds(t, 1_002_000_601, 1, "the group has given way to a returned disk")
+}
+
+func TestKnownIssueOverridesOnTwoHistoriesElectNoLeader(t *testing.T) {
+	var violation string
+	RunSeeds(t.Context(), 2_002_003_175, 1, func(_ uint64, result Result) {
+		if result.Violation != nil {
+			violation = result.Violation.Error()
+		}
+	})
+	if !strings.Contains(violation, "timeout until the shard group serves again") || strings.Count(violation, "Reason:no leader") != 2 {
+		t.Errorf("the violation is %q, expected the recorded two replicas without a leader", violation)
+	}
 }
 
 func TestAgingSeeds(t *testing.T) {
