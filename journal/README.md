@@ -214,6 +214,7 @@ An entry marked † is about the work that ended at 6414bd3. Its first line says
 - [The history checker](history-checker.md)
 - [The final check of the promises](final-check.md)
 - [The promises of the third release](promise-check.md)
+- [The promises of the fourth release](promises-of-the-fourth-release.md)
 - [An independent check of the fixes to wrong answers](fault-fix-check.md) †
 - [Review against Raft, Pebble and gRPC](library-review.md)
 - [Reading the code against its specifications and its manual](specification-review.md)
