@@ -33,3 +33,25 @@ On separate machines the servers' busy time fell from 5.4 to [3.0 ms](storm-tabl
 | Twice the hardware's limit | At 14,000/s on 70 cores the distance was 4.1 times, and frontends were 15% idle. A healthy frontend of 8 cores delivers 3,200 to 3,500/s, so 50,000/s need about 120 cores of frontends alone. | [Table 2](storm-table-2.md) |
 
 `cmd/mtca/cpu.pgo` was not recorded again. Go's profiles [are biased](frontend-lower-layers.md#gos-profiles-are-biased-here) in these processes, and [an earlier attempt](frontend-roofline.md) gained nothing.
+
+## The final series
+9e8ced85 ran with the same commands on the same kind of machine, again without IFMA. The steal of the renewals was 1, 0 and 10 s for a9db680f, and 0, 16 and 1 s for 9e8ced85. That of the pooled orders was at most 2 s.
+
+| Commit | Renewal, µs | Its p50, s | Its p99, s | Pooled order, µs | Its p50, s | Its p99, s |
+|---|---|---|---|---|---|---|
+| a9db680f | 2,144, 2,025, 2,158 | 0.763, 0.740, 0.763 | 5.05, 5.00, 5.05 | 1,222, 1,141, 1,258 | 0.282, 0.311, 0.288 | 0.362, 0.412, 0.376 |
+| 9e8ced85 | 1,948, 2,164, 1,984 | 0.755, 0.786, 0.763 | 3.79, 3.90, 3.79 | 1,336, 1,366, 1,241 | 0.266, 0.274, 0.253 | 0.348, 0.365, 0.341 |
+| Ratio of the medians | **0.93** | | | **1.09** | | |
+
+**All three targets are still missed.** The versions' ranges overlap for both costs, but a pooled order's median is now above that of a9db680f in three series of three. Between the median runs, the shards add 45 µs, the frontends 34 and
+the archive 17. Each run of a9db680f missed 2 orders of the storm mix, and 9e8ced85 missed none. No run had a wrong answer.
+
+Three more runs of 9e8ced85 alone measured [the other endpoints](../docs/performance.md#other-endpoints) and [the log](../docs/performance.md#the-log-alone). The earlier figures come from other machines of that kind, so these are no paired comparisons,
+and no cause was examined.
+
+| Figure | Earlier | 9e8ced85 |
+|---|---|---|
+| The log alone, entries/s | 8fba403a: 536,241, 515,058, 502,951 | **488,859**, 543,589, **499,748** |
+| Renewal information with the idle share, µs | e9c22841: 54, 47 | 51, 51, **69** |
+| Evidence, p50 in ms | e9c22841: 4.2, 3.1 | 51, 53, 53 |
+| Order, p99 in ms | e9c22841: 11, 10 | 42, 40, 26 |
