@@ -520,6 +520,31 @@ func TestProcessingOrderSupersedesNoIssuedCertificate(t *testing.T) {
 	}
 }
 
+func TestKnownIssueFurtherOrdersAreNotSavedWithoutRenewalInformation(t *testing.T) {
+	var orderCount atomic.Int64
+	var hasFailed atomic.Bool
+	counter := countFinalizations(&orderCount)
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if !isRenewalInfoRequest(request) && (!strings.Contains(request.URL.Path, "certZ") || hasFailed.Swap(true)) {
+			counter(writer, request, next)
+			return
+		}
+		writer.Header().Set("Retry-After", "3600")
+		writeProblem(writer, http.StatusServiceUnavailable, acme.ServerInternal, statusUnavailable)
+	})
+	config.CheckInterval = time.Hour
+	r := newRequester(config)
+	r.isDaemon = true
+	for attempt := 1; attempt <= 12; attempt++ {
+		if _, _, err := r.updateCertificate(t.Context()); !isTransient(err) {
+			t.Fatalf("attempt %d has the error %v, expected the recorded transient one", attempt, err)
+		}
+	}
+	if orderCount.Load() != 3 {
+		t.Errorf("%d orders were finalized, expected the recorded 3", orderCount.Load())
+	}
+}
+
 func TestKnownIssueEachRunFinalizesAnotherOrderInAnOutage(t *testing.T) {
 	const runCount, all = 3, 100
 	s := startStalledServer(t)

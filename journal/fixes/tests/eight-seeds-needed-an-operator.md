@@ -9,4 +9,4 @@
 | 2002002107, and five others | A restored sequencer halts, and gives way to a newer disk that returns. In the logs that were read, a full disk delays the advice to about 2 s after the faults, and the operator looked for 1.5 s. | Most replicas have set their data aside, and the archive is old or absent. |
 
 **Fix,** for the last row. The operator of a group that has failed its check now looks for that advice throughout the existing timeout for catching up. A group that has served still gets no override.
-All six seeds pass (`TestOperatorFollowsLateAdvice`). The first two still fail, because an operator for them would also excuse a needless stop.
+All six seeds pass, and so do two that failed later (`TestOperatorFollowsLateAdvice`). The first two still fail, because an operator for them would also excuse a needless stop.
